@@ -14,6 +14,11 @@ final class MemoryMonitor {
     /** A thread touches less than 4 MiB of new memory in this time. */
     private static final long PERIOD_NANOS = 2_000_000;
 
+    /** The sampling pauses until a stopped request has ended, for at most this many periods. */
+    private static final int STOP_PERIOD_COUNT = 100;
+
+    private static final long STOP_PERIOD_NANOS = 10_000_000;
+
     /** Among the fields of {@code /proc/PID/stat} that follow the thread's name. */
     private static final int STAT_MINFLT_INDEX = 7;
 
@@ -23,6 +28,7 @@ final class MemoryMonitor {
         private final int threadId;
         private final long initialFaultCount = PageFaults.countForCurrentThread();
         private volatile boolean exceeded;
+        private volatile boolean closed;
 
         private Registration(int threadId, Runnable stopAction) {
             this.threadId = threadId;
@@ -44,10 +50,12 @@ final class MemoryMonitor {
         @Override
         public void close() {
             if (exceeded) {
+                MemoryBallast.releaseBallast();
                 releaseFreedMemory();
             }
             synchronized (MemoryMonitor.this) {
                 requests.remove(this);
+                closed = true;
             }
         }
     }
@@ -60,12 +68,15 @@ final class MemoryMonitor {
 
     MemoryMonitor() {
         String status = readStatus();
-        untouchedBytes = ProcessTree.parseBytes(status, "VmData") - ProcessTree.parseBytes(status, "RssAnon");
+        untouchedBytes = ProcessTree.parseBytes(status, "VmData")
+                - ProcessTree.parseBytes(status, "RssAnon")
+                + MemoryBallast.getReleasedBytes();
         Thread.ofPlatform().name("memory-monitor").daemon().start(this::monitorRequests);
     }
 
     /** Called on thread {@code threadId}. {@code stopAction} runs on the monitor's, and never after the close. */
     synchronized Registration registerRequest(int threadId, Runnable stopAction) {
+        MemoryBallast.acquireBallast();
         requests.add(new Registration(threadId, stopAction));
         notifyAll();
         return requests.getLast();
@@ -81,6 +92,10 @@ final class MemoryMonitor {
                     releaseFreedMemory();
                     if (isReserveInUse()) {
                         stopRequest(largest);
+                        // Its operator may yet exhaust the memory, and running Java code makes the JVM allocate.
+                        for (int count = 0; count < STOP_PERIOD_COUNT && !largest.closed; count++) {
+                            LockSupport.parkNanos(STOP_PERIOD_NANOS);
+                        }
                     }
                 }
             }
@@ -116,6 +131,7 @@ final class MemoryMonitor {
     private synchronized void stopRequest(Registration request) {
         if (requests.contains(request)) {
             request.exceeded = true;
+            MemoryBallast.acquireLargestBallast();
             request.stopAction.run();
         }
     }
@@ -125,7 +141,7 @@ final class MemoryMonitor {
         try {
             String status = readStatus();
             long usedBytes = Math.min(
-                    ProcessTree.parseBytes(status, "VmData"),
+                    ProcessTree.parseBytes(status, "VmData") + MemoryBallast.getReleasedBytes(),
                     ProcessTree.parseBytes(status, "RssAnon") + untouchedBytes);
             return Long.compareUnsigned(usedBytes + ModelProtocol.JVM_RESERVE_BYTES, Linux.getDataLimit()) > 0;
         } catch (OutOfMemoryError e) {

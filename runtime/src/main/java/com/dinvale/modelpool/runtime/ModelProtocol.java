@@ -27,6 +27,9 @@ public final class ModelProtocol {
     /** Allowances for inputs grow in these steps, so that small requests cause no system call. */
     public static final long INPUT_STEP_BYTES = 1 << 20;
 
+    /** Exit status: the model's program has failed a request, and is no longer ready. */
+    public static final int UNREADY_STATUS = 119;
+
     /** Exit status: the processes of a model's program together exceed its memory. */
     public static final int OUT_OF_MEMORY_STATUS = 121;
 

@@ -24,7 +24,7 @@ public enum ModelRuntime {
     /** Does what needs no artifact. The memory that it takes does not count against the model's. */
     void initializeRuntime() {
         if (this == ONNX) {
-            long _ = OnnxModel.getEnvironment();
+            OnnxModel.initializeRuntime();
         }
     }
 

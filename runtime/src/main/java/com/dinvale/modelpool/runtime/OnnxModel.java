@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -40,8 +41,25 @@ final class OnnxModel implements Model {
         }
     }
 
+    /** Loads the library, and prepares for a request that exhausts the memory. */
+    static void initializeRuntime() {
+        long _ = getEnvironment();
+        // The first exception takes far longer, and the JVM cannot allocate until a failed operator frees its memory.
+        try (Arena arena = Arena.ofConfined()) {
+            long _ = OrtFunction.CREATE_TENSOR.query(
+                    arena,
+                    OrtFunction.GET_DEFAULT_ALLOCATOR.query(arena),
+                    arena.allocateFrom(JAVA_LONG, 1L << 60).address(),
+                    1,
+                    OnnxTypes.getElementType(DataType.UINT8));
+        } catch (OutOfMemoryError expected) {
+            // No machine has this much memory.
+        }
+        MemoryBallast.acquireBallast();
+    }
+
     /** Loads the library if need be, and returns the process's one environment. */
-    static long getEnvironment() {
+    private static long getEnvironment() {
         try (Arena arena = Arena.ofConfined()) {
             long environment = OrtFunction.CREATE_ENV.query(
                     arena, LOG_LEVEL, arena.allocateFrom("modelpool").address());
@@ -116,6 +134,7 @@ final class OnnxModel implements Model {
     public void runInference(
             List<Tensor> inputs, List<String> requestedNames, RequestControl control, OutputSink sink) {
         List<String> outputNames = requestedNames.isEmpty() ? signature.listOutputNames() : requestedNames;
+        OrtLibrary.allocateExceptionState();
         long options = createRunOptions();
         // ONNX Runtime checks for a termination between operators, also within loops.
         Runnable stopAction = () -> OrtFunction.RUN_OPTIONS_SET_TERMINATE.call(options);
@@ -169,6 +188,14 @@ final class OnnxModel implements Model {
                 throw new OutOfMemoryError(e.getMessage());
             }
             throw e;
+        } finally {
+            if (registration.hasExceededMemory()) {
+                MemoryBallast.releaseBallast();
+            }
+        }
+        if (registration.hasExceededMemory()) {
+            // Its last operator has ended, and the conversion of its outputs would use the JVM's reserve.
+            throw new OutOfMemoryError();
         }
     }
 

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -52,8 +53,12 @@ final class OnnxTypes {
                 "tensor '" + name + "' has ONNX element type " + elementType + ", which the protocol cannot carry");
     }
 
-    static long[] readShape(long tensorInfo, Arena arena) {
+    static long[] readShape(String name, long tensorInfo, Arena arena) {
         long rank = OrtFunction.GET_DIMENSIONS_COUNT.query(arena, tensorInfo);
+        if (rank > Tensor.MAX_RANK) {
+            throw new InvalidInputException(
+                    "tensor '" + name + "' has " + rank + " dimensions; the limit is " + Tensor.MAX_RANK);
+        }
         MemorySegment dimensions = arena.allocate(JAVA_LONG, rank);
         OrtFunction.GET_DIMENSIONS.call(tensorInfo, dimensions.address(), rank);
         return dimensions.toArray(JAVA_LONG);
@@ -73,7 +78,7 @@ final class OnnxTypes {
         return new Signature.Entry(
                 name,
                 readDataType(name, tensorInfo, arena),
-                Arrays.stream(readShape(tensorInfo, arena)).boxed().toList(),
+                Arrays.stream(readShape(name, tensorInfo, arena)).boxed().toList(),
                 (byte) OrtFunction.HAS_SHAPE.invoke(tensorInfo) != 0,
                 optional);
     }

@@ -56,7 +56,7 @@ final class OnnxValues implements AutoCloseable {
         long info = OrtFunction.GET_TENSOR_TYPE_AND_SHAPE.query(arena, value);
         try {
             DataType dataType = OnnxTypes.readDataType(name, info, arena);
-            long[] shape = OnnxTypes.readShape(info, arena);
+            long[] shape = OnnxTypes.readShape(name, info, arena);
             int elementCount = Tensor.countElements(name, shape);
             ByteBuffer contents = dataType == DataType.BYTES
                     ? OnnxStrings.readOutput(value, elementCount, arena)

@@ -92,6 +92,9 @@ enum OrtFunction {
             return;
         }
         boolean allocationFailed = errno.get(JAVA_INT, 0) == ENOMEM;
+        if (allocationFailed) {
+            MemoryBallast.releaseBallast();
+        }
         int code = (int) GET_ERROR_CODE.invoke(status);
         String message = OrtLibrary.readText(GET_ERROR_MESSAGE.invoke(status));
         RELEASE_STATUS.invoke(status);

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.runtime;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.Libc;
 import java.io.IOException;
@@ -22,13 +23,16 @@ final class OrtLibrary {
 
     private static final String FILE_NAME = "libonnxruntime.so";
     private static final int API_VERSION = 24;
+    private static final int MAX_TEXT_BYTES = 64 << 10;
+    private static final MemorySegment STRNLEN = Libc.findFunction("strnlen");
+    private static final SymbolLookup LIBRARY = SymbolLookup.libraryLookup(extractLibrary(), Arena.global());
+    private static final MemorySegment GET_EXCEPTION_STATE = LIBRARY.findOrThrow("__cxa_get_globals");
     private static final long API = findApi();
 
     private OrtLibrary() {}
 
     private static long findApi() {
-        long base = Libc.callWithArguments(
-                SymbolLookup.libraryLookup(extractLibrary(), Arena.global()).findOrThrow("OrtGetApiBase"));
+        long base = Libc.callWithArguments(LIBRARY.findOrThrow("OrtGetApiBase"));
         return Libc.callWithArguments(readFunction(base, 0), API_VERSION);
     }
 
@@ -83,8 +87,15 @@ final class OrtLibrary {
         return MemorySegment.ofAddress(address).reinterpret(byteCount);
     }
 
+    /** Truncates the text, because an error message can quote an input that exceeds the heap. */
     static String readText(long address) {
-        return viewMemory(address, Long.MAX_VALUE).getString(0);
+        long byteCount = Libc.callLongFunction(STRNLEN, address, MAX_TEXT_BYTES, 0, 0);
+        return UTF_8.decode(viewMemory(address, byteCount).asByteBuffer()).toString();
+    }
+
+    /** A thread's first C++ exception would allocate this state, and glibc aborts the process if that fails. */
+    static void allocateExceptionState() {
+        long _ = Libc.callLongFunction(GET_EXCEPTION_STATE, 0, 0, 0, 0);
     }
 
     private static MemorySegment readFunction(long table, int index) {

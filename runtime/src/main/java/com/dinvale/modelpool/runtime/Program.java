@@ -214,6 +214,10 @@ final class Program {
                 .sum();
     }
 
+    synchronized boolean isRunnable() {
+        return !stopped;
+    }
+
     private synchronized boolean isStoppedByOthers() {
         return !stopped && ProcessTree.isStopped(ProcessTree.readFile(process.pid(), "status"));
     }

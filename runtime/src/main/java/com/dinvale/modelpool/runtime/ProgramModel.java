@@ -31,6 +31,7 @@ final class ProgramModel implements Model {
 
     private final Path socket;
     private final Program program;
+    private final ReadinessMonitor readinessMonitor;
     private final String modelPath;
     private final Signature signature;
     private final boolean binary;
@@ -63,6 +64,7 @@ final class ProgramModel implements Model {
         binary = server.has("extensions")
                 && server.getAsJsonArray("extensions").contains(new JsonPrimitive("binary_tensor_data"));
         signature = InferenceMessages.parseSignature(getObject(modelPath));
+        readinessMonitor = new ReadinessMonitor(program, this::isReady);
     }
 
     private boolean isReady() {
@@ -117,18 +119,22 @@ final class ProgramModel implements Model {
                     .mapToLong(input -> input.getData().remaining())
                     .sum();
             program.addInputs(inputBytes);
+            readinessMonitor.beginRequest();
             control.setSuspensionHandler(suspended -> program.setRequestRunning(control.getThreadId(), !suspended));
             try {
                 response = sendInference(id, body, control, arena);
             } finally {
+                readinessMonitor.endRequest();
                 control.setSuspensionHandler(null);
                 program.removeRequest(control.getThreadId(), inputBytes);
             }
+            readinessMonitor.recordOutcome(response.status() >= 500);
             sink.writeOutputs(decodeOutputs(response, arena));
         } catch (IOException e) {
             control.throwIfCancelled();
             // The gateway must learn that this request was running when the program died.
             program.exitIfProgramEnds(EXIT_TIMEOUT);
+            readinessMonitor.recordOutcome(true);
             throw new OperationFailedException("the program has not answered: " + e.getMessage(), e);
         }
     }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.worker;
 
 import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Completed;
@@ -11,6 +12,7 @@ import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.worker.WorkerFixture.Reply;
+import com.dinvale.modelpool.worker.process.CpuIsolation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -264,6 +266,39 @@ class ContainmentTest {
                     .isEqualTo("the request needs more than the model's memory of 32MiB");
             assertThat(sendRowLoop(10).join().outputs()).hasSize(1);
         }
+    }
+
+    @Test
+    void outputWhoseShapeExceedsTheHeapIsRefused() throws IOException {
+        worker.loadModel(WorkerFixture.createModel("zeros", OnnxModels.writeZeros(directory.resolve("zeros")))
+                .setRuntime("onnx")
+                .setMemoryBytes(512 << 20));
+        int rank = 5_000_000;
+        Tensor shape = new Tensor("shape", DataType.INT64, new long[] {rank}, ByteBuffer.allocate(rank * Long.BYTES));
+
+        assertThat(worker.sendRequest("zeros", shape)
+                        .join()
+                        .message()
+                        .getCompleted()
+                        .getErrorMessage())
+                .contains("has 5000000 dimensions; the limit is 32");
+    }
+
+    @Test
+    void operatorThatExhaustsTheMemoryFailsOnlyItsRequest() throws IOException {
+        worker.close();
+        // A compilation at that very moment still ends the process: journal/bug-onnx-operator-exhausts-memory.md.
+        worker = new WorkerFixture(directory, 1, CpuIsolation.Mode.NICE, List.of("-Xint"), null);
+        worker.loadModel(WorkerFixture.createModel("copies", OnnxModels.writeTextCopies(directory.resolve("copies")))
+                .setRuntime("onnx")
+                .setMemoryBytes(32 << 20));
+
+        Reply reply = worker.sendRequest(
+                        "copies", Tensor.createBytes("text", "x".repeat(20).getBytes(UTF_8)), createShape(1600))
+                .join();
+
+        assertThat(reply.message().getCompleted().getErrorMessage())
+                .isEqualTo("the request needs more than the model's memory of 32MiB");
     }
 
     @Test

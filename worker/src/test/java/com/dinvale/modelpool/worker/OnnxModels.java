@@ -11,6 +11,7 @@ import java.nio.file.Path;
 final class OnnxModels {
     private static final int FLOAT = 1;
     private static final int INT64 = 7;
+    private static final int TEXT = 8;
     private static final int BOOL = 9;
     private static final int GRAPH = 5;
     private static final int STRING = 3;
@@ -95,6 +96,30 @@ final class OnnxModels {
                         2, "unpool",
                         11, encode(1, "x", 2, floats),
                         12, encode(1, "y", 2, floats)));
+    }
+
+    /** The model returns zeros of the INT64 {@code shape}. */
+    static Path writeZeros(Path file) throws IOException {
+        return writeModel(
+                file,
+                encode(
+                        1, encode(1, "shape", 2, "zeros", 4, "ConstantOfShape"),
+                        2, "zeros",
+                        11, encode(1, "shape", 2, encode(1, encode(1, INT64))),
+                        12, encode(1, "zeros", 2, encode(1, encode(1, FLOAT)))));
+    }
+
+    /** The model copies {@code text} to the INT64 {@code shape}: one operator, with an allocation for each element. */
+    static Path writeTextCopies(Path file) throws IOException {
+        ByteString texts = encode(1, encode(1, TEXT));
+        return writeModel(
+                file,
+                encode(
+                        1, encode(1, "text", 1, "shape", 2, "copies", 4, "Expand"),
+                        2, "copies",
+                        11, encode(1, "text", 2, texts),
+                        11, encode(1, "shape", 2, encode(1, encode(1, INT64))),
+                        12, encode(1, "copies", 2, texts)));
     }
 
     private static Path writeModel(Path file, ByteString graph) throws IOException {

@@ -169,6 +169,19 @@ class ProgramLifecycleTest extends ProgramFixture {
         assertThat(runCommand("printf started")).isEqualTo("started");
     }
 
+    @Test
+    void programWhoseServerHasDiedIsReplaced() throws IOException {
+        worker.loadModel(createModel(
+                "modelpool.json",
+                "{\"protocol_version\": 1, \"command\": [\"sh\", \"-c\", \"python3 program.py; sleep 1000\"]}",
+                "program.py",
+                Path.of("src/test/python/program.py")));
+
+        assertThat(sendCommand("kill -KILL $PPID").join().outputs()).isEmpty();
+
+        assertThat(worker.waitForFailure().getMessage()).contains("no longer ready");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"cp", "cp -a"})
     @EnabledIfSystemProperty(named = "user.name", matches = "root")

@@ -125,6 +125,11 @@ final class ChildProcess {
             case ModelProtocol.STOPPED_STATUS ->
                 listener.onExit(
                         ReplicaFailure.Kind.HUNG, ReplicaCrash.Cause.EXTERNAL, "the program is stopped by a signal");
+            case ModelProtocol.UNREADY_STATUS ->
+                listener.onExit(
+                        ReplicaFailure.Kind.HUNG,
+                        ReplicaCrash.Cause.EXTERNAL,
+                        "the program has failed a request, and is no longer ready");
             case ModelProtocol.ARTIFACT_CHANGED_STATUS, SIGNAL_STATUS_OFFSET + Linux.SIGIO ->
                 listener.onExit(
                         null,

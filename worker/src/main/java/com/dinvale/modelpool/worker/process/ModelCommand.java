@@ -115,6 +115,10 @@ public final class ModelCommand {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JVM_OPTIONS);
         command.addAll(selectCompilerOptions(runtime, memoryBytes));
+        if (runtime == ModelRuntime.ONNX) {
+            // The JVM exits if it cannot expand its code cache while an operator holds all memory. No page is touched.
+            command.add("-XX:InitialCodeCacheSize=16m");
+        }
         if (cacheDirectory != null && Files.exists(getCacheFile(cacheDirectory))) {
             command.add("-XX:AOTCache=" + getCacheFile(cacheDirectory));
         }
