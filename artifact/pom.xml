@@ -47,6 +47,10 @@
       <version>${aws.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler-proxy</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.dinvale.modelpool</groupId>
       <artifactId>modelpool-testing</artifactId>
       <version>${project.version}</version>

@@ -1,13 +1,11 @@
-# After an upgrade, `artifacts gc` cannot free a full store
+# After an upgrade, `artifacts gc` could not free a full store
 
-**Found by** a model-run black-box test of the operator's tools.
+**Found by** a model-run black-box test of the operator's tools. If the store's disk was full before any cluster registered, `artifacts gc` refused.
 
-**Status: open.**
+**Cause.** It deletes only while this cluster is the only one registered, and the directory of the registrations needs a block.
 
-**Symptom.** If the store's disk was full before any cluster registered, `artifacts gc` refuses.
+**Fix.** If that directory cannot be created, the registration is an empty file beside it, which needs none. Keeping registrations in memory was rejected: after a restart the store would forget a cluster whose controllers are down, and delete its artifacts.
 
-**Cause.** It deletes only while this cluster is the only one registered, and a registration needs a block.
+**Limit.** A file system that cannot create even an empty file still refuses, with an error that says so.
 
-**Attempt.** Keeping registrations in memory was rejected. After a restart of the store it would forget a cluster whose controllers are down, and delete its artifacts. The error now names the full disk; freeing a few blocks ends it.
-
-**Test.** `StoreNodeTest.storeThatCannotRecordARegistrationAllowsDeletions`, expected to fail.
+**Test.** `StoreNodeTest.storeThatCannotCreateADirectoryStillRegistersClusters`.

@@ -1,9 +1,11 @@
-# Requests to S3 ignore `HTTPS_PROXY`
+# Requests to S3 ignored `HTTPS_PROXY`
 
-**Status: open.** Found by a model-run review, and shown with listeners on loopback.
+**Found by** a model-run review, and shown with listeners on loopback: `push` connected to an HTTPS endpoint directly.
 
-**Symptom.** `push` connects to an HTTPS endpoint directly although `HTTPS_PROXY` is set. It follows `HTTP_PROXY`, for both schemes, and `NO_PROXY`. Where only a proxy reaches S3, the command fails; nothing is lost.
+**Cause.** The SDK's client has one proxy for both schemes, from `HTTP_PROXY`. Workers read presigned URLs through Netty, without any proxy.
 
-**Cause.** The SDK's client, which controllers use too, has one proxy for both schemes. Workers read presigned URLs through Netty, without any proxy. No fix was attempted; it needs a tunnel in the workers' client as well.
+**Fix.** `S3Proxy` selects the proxy for both clients, and workers open a tunnel with Netty's `HttpProxyHandler`.
 
-**Test.** `S3ProxyTest`, expected to fail.
+**Cost.** Two more jars. Where `HTTPS_PROXY` is set and S3 is reached directly, `NO_PROXY` must now name it.
+
+**Tests.** `S3ProxyTest`, `S3EndpointTest`. They end at the start of the TLS handshake; no artifact has passed through a real proxy.

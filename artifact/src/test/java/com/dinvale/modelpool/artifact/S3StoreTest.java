@@ -158,6 +158,17 @@ class S3StoreTest {
     }
 
     @Test
+    void truncatedObjectIsNotApprovedUntilItIsPushedAgain() throws IOException {
+        Path file = fleet.writeFile(1000, 1);
+        ApprovedArtifact artifact = store.pushFile(file);
+        putObject(artifact, "", new byte[3]);
+
+        assertThatThrownBy(() -> store.findArtifact(artifact.getDigest()))
+                .hasMessageContaining("3 bytes; expected 1000");
+        assertThat(store.pushFile(file)).isEqualTo(artifact);
+    }
+
+    @Test
     void corruptObjectFailsVerificationAndLoads() throws IOException {
         ApprovedArtifact artifact = store.pushFile(fleet.writeFile(1000, 1));
         putObject(artifact, "", new byte[1000]);

@@ -3,7 +3,6 @@ package com.dinvale.modelpool.artifact;
 import static org.assertj.core.api.Assertions.*;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.dinvale.modelpool.api.*;
 import com.dinvale.modelpool.api.Digests;
@@ -299,14 +298,18 @@ class StoreNodeTest {
 
     /** A dangling link fails the creation of the directory, as a full disk does. */
     @Test
-    @ExpectedFailure(journal = "bug-full-store-refuses-gc.md", message = "has not registered")
-    void storeThatCannotRecordARegistrationAllowsDeletions() throws IOException {
+    void storeThatCannotCreateADirectoryStillRegistersClusters() throws IOException {
         Files.createSymbolicLink(
                 fleet.directory.resolve("store/v1/clusters"), fleet.directory.resolve("absent/clusters"));
 
-        Throwable _ = catchThrowable(() -> fleet.client.registerCluster("first"));
+        fleet.client.registerCluster("first");
 
         assertThat(fleet.client.findDeletionConflict("first")).isEmpty();
+        fleet.stopStore();
+        Files.delete(fleet.directory.resolve("store/v1/clusters"));
+        fleet.startStore();
+        fleet.client.registerCluster("second");
+        assertThat(fleet.client.findDeletionConflict("second").orElseThrow()).contains("cluster-first");
     }
 
     @Test

@@ -2,7 +2,6 @@ package com.dinvale.modelpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -19,7 +18,6 @@ class S3ProxyTest {
     private final Set<String> contactedNames = ConcurrentHashMap.newKeySet();
 
     @Test
-    @ExpectedFailure(journal = "bug-s3-ignores-https-proxy.md", message = "contacted [endpoint]")
     void pushToAnHttpsEndpointUsesHttpsProxy(@TempDir Path directory) throws IOException {
         try (ServerSocket proxy = startListener("proxy");
                 ServerSocket endpoint = startListener("endpoint")) {

@@ -8,14 +8,22 @@ import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Configuration;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
@@ -28,8 +36,12 @@ public final class S3Endpoint implements StoreEndpoint {
     private final S3Presigner presigner;
     private final Transport transport;
     private final @Nullable SslContext tls;
+    private final @Nullable ProxyConfiguration proxy;
 
-    private S3Endpoint(StoreLocation location, NodeLoop loop) throws SSLException {
+    S3Endpoint(StoreLocation location, NodeLoop loop, Map<String, String> environment) throws SSLException {
+        proxy = S3Proxy.findConfiguration(location, environment)
+                .filter(found -> found.host() != null)
+                .orElse(null);
         URI endpoint = location.s3Endpoint();
         layout = new S3Layout(location);
         presigner = S3Presigner.builder()
@@ -53,7 +65,7 @@ public final class S3Endpoint implements StoreEndpoint {
     /** Returns the interface, so that verifying a caller does not load this class or the SDK. */
     public static StoreEndpoint create(StoreLocation location, NodeLoop loop) {
         try {
-            return new S3Endpoint(location, loop);
+            return new S3Endpoint(location, loop, System.getenv());
         } catch (SSLException e) {
             throw new OperationFailedException("cannot set up TLS for " + location.url() + ": " + e, e);
         }
@@ -86,11 +98,39 @@ public final class S3Endpoint implements StoreEndpoint {
     @Override
     public CompletableFuture<Channel> connect(URI url, Consumer<Channel> initializer) {
         Address address = StoreEndpoint.getAddress(url);
-        return transport.connect(address, channel -> {
+        return transport.connect(proxy == null ? address : new Address(proxy.host(), proxy.port()), channel -> {
+            if (proxy != null) {
+                channel.pipeline().addLast(new TunnelConnector(proxy, address));
+            }
             if (tls != null) {
                 channel.pipeline().addLast(tls.newHandler(channel.alloc(), address.host(), address.port()));
             }
             initializer.accept(channel);
         });
+    }
+
+    /** Makes the connection to the proxy, whose address the transport has resolved, a tunnel to {@code destination}. */
+    private static final class TunnelConnector extends ChannelOutboundHandlerAdapter {
+        private final ProxyConfiguration proxy;
+        private final Address destination;
+
+        TunnelConnector(ProxyConfiguration proxy, Address destination) {
+            this.proxy = proxy;
+            this.destination = destination;
+        }
+
+        @Override
+        public void connect(
+                ChannelHandlerContext context,
+                SocketAddress proxyAddress,
+                SocketAddress localAddress,
+                ChannelPromise promise) {
+            HttpProxyHandler tunnel = proxy.username() == null
+                    ? new HttpProxyHandler(proxyAddress)
+                    : new HttpProxyHandler(proxyAddress, proxy.username(), proxy.password());
+            context.pipeline().addFirst(tunnel);
+            context.connect(
+                    InetSocketAddress.createUnresolved(destination.host(), destination.port()), localAddress, promise);
+        }
     }
 }

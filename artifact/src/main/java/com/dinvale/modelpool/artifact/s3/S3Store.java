@@ -73,6 +73,8 @@ public final class S3Store implements ArtifactStore {
     private S3Store(StoreLocation location) {
         this.location = location;
         layout = new S3Layout(location);
+        UrlConnectionHttpClient.Builder httpClient = UrlConnectionHttpClient.builder();
+        S3Proxy.findConfiguration(location, System.getenv()).ifPresent(httpClient::proxyConfiguration);
         client = S3Client.builder()
                 // The mode AUTO, which the environment could select, calls an instance-metadata service.
                 .defaultsMode(DefaultsMode.STANDARD)
@@ -85,7 +87,7 @@ public final class S3Store implements ArtifactStore {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .overrideConfiguration(configuration ->
                         configuration.retryStrategy(RETRIES).addExecutionInterceptor(S3Deletion.INTERCEPTOR))
-                .httpClientBuilder(UrlConnectionHttpClient.builder())
+                .httpClientBuilder(httpClient)
                 .build();
         uploader = new S3Uploader(client, layout.bucket());
     }
@@ -114,9 +116,18 @@ public final class S3Store implements ArtifactStore {
 
     @Override
     public Optional<ApprovedArtifact> findArtifact(String digest) {
-        return callServer(() -> isStored(listSuffixes(digest)) && isStored(retainArtifact(digest))
-                ? Optional.of(readManifest(digest).getArtifact())
-                : Optional.empty());
+        Map<String, ListedObject> objects =
+                callServer(() -> isStored(listSuffixes(digest)) ? retainArtifact(digest) : Map.of());
+        ListedObject content = objects.get("");
+        if (content == null || !isStored(objects)) {
+            return Optional.empty();
+        }
+        ApprovedArtifact artifact = readManifest(digest).getArtifact();
+        if (content.sizeBytes() != artifact.getSizeBytes()) {
+            throw new OperationFailedException("the store's copy of " + digest + " has " + content.sizeBytes()
+                    + " bytes; expected " + artifact.getSizeBytes() + "; push it again");
+        }
+        return Optional.of(artifact);
     }
 
     private Map<String, ListedObject> retainArtifact(String digest) {

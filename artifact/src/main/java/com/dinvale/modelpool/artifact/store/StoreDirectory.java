@@ -27,20 +27,20 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The store's files: {@code v1/sha256/HEX} and {@code HEX.manifest}. An artifact exists once both do. The manifest's
  * modification time is that of the last push or approval, and an optional {@code HEX.checksum} holds the manifest's
- * SHA-256. {@code v1/clusters} has an empty file for each cluster that uses the store. Other
- * names are ignored. Thread-safe.
+ * SHA-256. {@code v1/clusters} has an empty file for each cluster that uses the store; if the disk was too full for
+ * that, it is {@code v1/cluster-ID}. Other names are ignored. Thread-safe.
  */
 final class StoreDirectory implements Closeable {
     private static final String LAYOUT = "v1";
     private static final String MANIFEST_SUFFIX = ".manifest";
+    private static final String CLUSTER_PREFIX = "cluster-";
 
     private final Path artifacts;
     private final Path uploads;
@@ -90,25 +90,38 @@ final class StoreDirectory implements Closeable {
         if (!ModelSchema.NAME.matcher(id).matches()) {
             throw new InvalidInputException("id is '" + id + "'; expected " + ModelSchema.NAME_RULE);
         }
-        // Created only here, so that a store with a full disk still starts.
-        FileChannel.open(Files.createDirectories(clusters).resolve(id), CREATE, WRITE)
-                .close();
-        syncFile(clusters);
+        Path file = clusters.resolveSibling(CLUSTER_PREFIX + id);
+        try {
+            // Created only here, so that a store with a full disk still starts.
+            file = Files.exists(file) ? file : Files.createDirectories(clusters).resolve(id);
+        } catch (IOException _) {
+            // A directory needs a block, but an empty file in an existing one does not.
+        }
+        FileChannel.open(file, CREATE, WRITE).close();
+        syncFile(file.resolveSibling("."));
         syncFile(clusters.resolveSibling("."));
     }
 
     /** Returns the file of each registered cluster, by id. */
     Map<String, String> listClusters() throws IOException {
-        if (Files.notExists(clusters)) {
-            return Map.of();
+        Map<String, String> filesById = new HashMap<>();
+        collectClusters(clusters, "", filesById);
+        collectClusters(clusters.resolveSibling(""), CLUSTER_PREFIX, filesById);
+        return filesById;
+    }
+
+    private static void collectClusters(Path directory, String prefix, Map<String, String> filesById)
+            throws IOException {
+        if (Files.notExists(directory)) {
+            return;
         }
-        try (Stream<Path> files = Files.list(clusters)) {
-            return files.filter(file -> ModelSchema.NAME
-                            .matcher(file.getFileName().toString())
-                            .matches())
-                    .collect(Collectors.toMap(
-                            file -> file.getFileName().toString(),
-                            file -> "the store's file " + file.toAbsolutePath()));
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, prefix + "*")) {
+            for (Path file : files) {
+                String id = file.getFileName().toString().substring(prefix.length());
+                if (ModelSchema.NAME.matcher(id).matches()) {
+                    filesById.put(id, "the store's file " + file.toAbsolutePath());
+                }
+            }
         }
     }
 
