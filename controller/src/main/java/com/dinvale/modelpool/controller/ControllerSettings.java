@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.controller;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.transport.NodeSettings;
@@ -26,4 +27,13 @@ public record ControllerSettings(
         Path adminTokenFile,
         Map<String, String> storeLocation,
         Function<List<String>, Map<String, ApprovedArtifact>> artifactFinder,
-        @Nullable ArtifactStore store) {}
+        @Nullable ArtifactStore store) {
+    public ControllerSettings {
+        // Ratis splits its list of directories at commas.
+        Path directory = node.dataDirectory().toAbsolutePath();
+        if (directory.toString().contains(",")) {
+            throw new InvalidInputException(
+                    "--data-dir " + directory + " has a comma; a controller needs a path without one");
+        }
+    }
+}

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.launcher.ClusterManifest;
 import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.transport.CertificateAuthority;
@@ -92,6 +93,26 @@ class UpCommandTest {
         runCommand("members remove controller-2");
 
         assertThat(runCommand("up")).contains("is serving");
+    }
+
+    @Test
+    void restartKeepsThePermissionToRunPrograms() {
+        List<String> up = createCommand("up --empty --workers 1 --gateways 1 --controllers 1");
+        up.addAll(0, List.of("env", "MODELPOOL_ALLOW_PROCESS_RUNTIME=true"));
+        CommandResult.runCommand(up).requireSuccess();
+
+        runCommand("up");
+        assertThat(readWorkerCommand()).contains("--allow-process-runtime");
+
+        runCommand("up --allow-process-runtime=false");
+        assertThat(readWorkerCommand()).doesNotContain("--allow-process-runtime");
+    }
+
+    private List<String> readWorkerCommand() {
+        return ClusterManifest.readFrom(directory)
+                .selectNodes(NodeRole.WORKER)
+                .getFirst()
+                .command();
     }
 
     private String runCommand(String arguments) {

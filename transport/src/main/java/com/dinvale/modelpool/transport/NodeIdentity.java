@@ -9,6 +9,7 @@ import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.List;
 
@@ -47,6 +48,11 @@ final class NodeIdentity {
         NodeIdentity identity = PemReader.readFiles(certificateFile, keyFile);
         if (!isKeyOf(identity.key, identity.chain.getFirst())) {
             throw new InvalidKeyException(keyFile.getName() + " is not the key of " + certificateFile.getName());
+        }
+        if (identity.key instanceof ECKey curveKey
+                && curveKey.getParams().getCurve().getField().getFieldSize() > 384) {
+            throw new InvalidKeyException(
+                    keyFile.getName() + " has a curve that no node accepts; use P-256, P-384 or RSA");
         }
         return identity;
     }

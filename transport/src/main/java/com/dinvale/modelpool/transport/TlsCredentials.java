@@ -136,15 +136,13 @@ public final class TlsCredentials {
         try {
             X509Certificate certificate =
                     (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
-            for (Rdn name : new LdapName(certificate.getSubjectX500Principal().getName()).getRdns()) {
-                if (name.getType().equals("OU")) {
-                    return Arrays.stream(NodeRole.values())
-                            .filter(role -> role.getLabel().equals(name.getValue()))
-                            .findAny()
-                            .orElse(null);
-                }
-            }
-            return null;
+            List<Rdn> names = new LdapName(certificate.getSubjectX500Principal().getName()).getRdns();
+            List<NodeRole> roles = Arrays.stream(NodeRole.values())
+                    .filter(role -> names.stream()
+                            .map(name -> name.toAttributes().get("OU"))
+                            .anyMatch(units -> units != null && units.contains(role.getLabel())))
+                    .toList();
+            return roles.size() == 1 ? roles.getFirst() : null;
         } catch (SSLPeerUnverifiedException | InvalidNameException e) {
             return null;
         }

@@ -18,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ import tools.jackson.databind.JsonNode;
 public final class UpCommand implements Runnable {
     private static final ClusterSpec DEFAULTS = ClusterSpec.createSmall(10, 2, 3);
     private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
+    private static final String PROCESS_RUNTIME_OPTION = "--allow-process-runtime";
 
     @Option(
             names = "--dir",
@@ -92,6 +94,10 @@ public final class UpCommand implements Runnable {
     @Option(names = "--tls", description = "Create certificates under DIR/tls, and use TLS everywhere.")
     boolean tls;
 
+    @Option(names = PROCESS_RUNTIME_OPTION, description = "Let the workers run models' own programs.")
+    @Nullable
+    Boolean allowProcessRuntime;
+
     @Override
     public void run() {
         ClusterManifest previous = ClusterManifest.existsIn(directory) ? ClusterManifest.readFrom(directory) : null;
@@ -134,6 +140,15 @@ public final class UpCommand implements Runnable {
         if (useNamespaces && useTls) {
             // Only this machine reaches the namespaces, so they are as open as loopback.
             nodeOptions.putIfAbsent(NodeRole.GATEWAY.getLabel(), List.of("--allow-anonymous"));
+        }
+        if (allowProcessRuntime != null) {
+            List<String> workerOptions =
+                    new ArrayList<>(nodeOptions.getOrDefault(NodeRole.WORKER.getLabel(), List.of()));
+            workerOptions.remove(PROCESS_RUNTIME_OPTION);
+            if (allowProcessRuntime) {
+                workerOptions.add(PROCESS_RUNTIME_OPTION);
+            }
+            nodeOptions.put(NodeRole.WORKER.getLabel(), workerOptions);
         }
         return new ClusterSpec(
                 requireNonNullElse(workers, saved.workers()),
