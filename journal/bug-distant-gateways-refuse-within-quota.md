@@ -16,9 +16,9 @@ experiments lose 0.16 to 0.59 points, where 0.2.1 stayed within 0.1.
 | A shortage at 1/8 of the bucket instead of 1/4 | 0.59 | 2.53 | Brings surges within 0.1, but fails every case of `QuotaStallTest` |
 | A backoff of 0.03 refill times instead of 0.125 | 0.58 | 2.58 | No gain |
 | A hold of 40, a shortage at 1/16, that backoff, no noise allowance, and lenders keep nothing | 0.84 | 1.97 | Five of the 7 are within 0.1, but 40 gateways get worse |
-| A request that the aggregator cannot cover waits up to a round trip for the refill (commit TRYHASH) | Still over 0.1 | 1.92 | Misses the limit of 1, and delays refusals |
+| A request that the aggregator cannot cover waits up to a round trip for the refill (commit 27e627e5) | Still over 0.1 | 1.92 | Misses the limit of 1, and delays refusals |
 
-Exact agreement is impossible. An aggregator that has granted its whole bucket does not know when the tokens are spent, so it cannot refill for a round trip without
+With an aggregator, exact agreement is impossible. An aggregator that has granted its whole bucket does not know when the tokens are spent, so it cannot refill for a round trip without
 breaking P3's bound. A central bucket gains `rate` × that round trip meanwhile: 30 tokens of 250 in this experiment.
 
 The tests have the limits of 0.2.1 again wherever they are met.

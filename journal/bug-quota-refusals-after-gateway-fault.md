@@ -23,8 +23,8 @@ bound in the second. Only a majority's round trip for every request would leave 
 | (4) | Own tokens beyond the backlog's limit | Still 8 of 25 |
 | (4) | That, and a limit of half the nominal share even while the share is suspended | 13 of 25 |
 | (4) | A limit of the whole nominal share | 23 of 25, but the other of two gateways refuses 12 requests in 3,000 faults |
-| (2) | Return small loans as soon as the waiters have their tokens (commit TRYHASH) | 10 refusals in 2,000 faults instead of 32. It adds two rounds of messages to each shortage, with no limit on their rate |
-| (4) | A limit of a third of the burst (commit TRYHASH) | 23 of 25, and healthy gateways refuse (`backlogOfAPausedGatewayDoesNotMakeTheOthersDependOnIt`) |
+| (2) | Return small loans as soon as the waiters have their tokens (commit 27e627e5) | 10 refusals in 2,000 faults instead of 32. It adds two rounds of messages to each shortage, with no limit on their rate |
+| (4) | A limit of a third of the burst (commit 27e627e5) | 23 of 25, and healthy gateways refuse (`backlogOfAPausedGatewayDoesNotMakeTheOthersDependOnIt`) |
 
 A trace of those 32 refusals shows that (2) is (1) and (3). A small share runs out by chance, and its gateway borrows whole shares for a moment. In 28 cases the lender's aggregator had
 died with such a loan or a partial one. In four, the survivors had pooled their three quarters of the quota, and those were empty.

@@ -13,7 +13,7 @@ and processors for 100, 31 of 1,259 requests got a result, and the others `DEADL
 |---|---|---|---|
 | Before | 31 | 1,228 | 0 |
 | **No hedges onto stalled peers** (bug-hedges-overload-shared-processors.md) | 240 | 1,019 | 0 |
-| Also halve the attempts in flight after three timeouts for lack of CPU time (commit LIMITHASH, reverted) | 949 | 35 | 275 |
+| Also halve the attempts in flight after three timeouts for lack of CPU time (commit 4ddde7fe, reverted) | 949 | 35 | 275 |
 
 An input on which the model blocks receives no CPU time either. After 30 such requests, the limit refused half of another caller's batch beside idle reserved slots
 (`inputsThatBlockWithoutComputingDoNotLimitOtherRequests`). That breaks a promise on a healthy host to soften a failure on an overcommitted one. Not tried: a worker that

@@ -306,7 +306,13 @@ final class Attempt<P> {
         } else if (refused.getCause() == Refused.Cause.EXPIRED) {
             recordTimeout();
         }
-        if (hasTimedOut(refused, nowNanos)) {
+        if (trial && refused.getRunNanos() > 0) {
+            call.queue.admission.recordTrialTimeout(nowNanos);
+        }
+        // A caller's timeout below the mean execution is not the version's fault.
+        boolean expectedTimeout =
+                trial && model.getExecutionNanos() < model.getPolicy().getDeadlineNanos();
+        if (hasTimedOut(refused, nowNanos) && !expectedTimeout) {
             route.statistics.recordTimeout(replica.version);
         } else if (unproven && (running == null ? busy : 2 * refused.getRunNanos() < nowNanos - sentNanos)) {
             route.statistics.recordStarvedAttempt(replica.version, running != null);

@@ -521,9 +521,30 @@ class AdmissionTest {
     }
 
     @Test
-    void requestsThatExceedTheirTimeoutAreTriedOnceASecond() {
+    void requestsThatExceedTheirTimeoutAreTriedOnceInTenExecutionsAndCountAgainstNoVersion() {
         assertThat(sendShortTimeoutsBesideLongRequests(1000))
                 .filteredOn(request -> !request.getStatus().equals("NO_CAPACITY"))
-                .hasSizeBetween(1, 10);
+                .hasSize(1);
+        assertThat(gateway.reports.stream()
+                        .flatMap(report -> report.getModelsList().stream())
+                        .flatMap(demand -> demand.getDigestsList().stream()))
+                .isNotEmpty()
+                .allMatch(outcomes -> outcomes.getTimeoutCount() == 0);
+    }
+
+    @Test
+    void trialThatTimesOutEndsTheTrialsThatResultsHaveAllowed() {
+        pool.addModel("model", Priority.STANDARD, 10_000);
+        addReplicas(4, 4000);
+        pool.clock.scheduleRepeating(3 * SECOND, () -> pool.sendRequest(0, "model"));
+        pool.clock.advanceBy(100 * SECOND);
+        List<Request> requests = new ArrayList<>();
+        while (requests.size() < 100) {
+            requests.add(pool.sendRequest(0, "model", "", 200 * MILLISECOND));
+            requests.getLast().serviceNanos = requests.size() < 20 ? MILLISECOND : 4 * SECOND;
+            pool.clock.advanceBy(250 * MILLISECOND);
+        }
+
+        assertThat(requests).extracting(Request::getStatus).contains("OK").containsOnlyOnce("DEADLINE");
     }
 }

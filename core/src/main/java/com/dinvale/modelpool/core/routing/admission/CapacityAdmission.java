@@ -32,7 +32,7 @@ public final class CapacityAdmission {
     /** Of the requests since every replica became backed up. */
     private final ArrivalDispersion arrivals = new ArrivalDispersion();
 
-    private final TrialBudget trials = new TrialBudget();
+    private final TrialBudget trials;
     private boolean backedUp;
     private long backedUpSinceNanos;
 
@@ -65,6 +65,7 @@ public final class CapacityAdmission {
         this.loads = loads;
         this.occupancy = occupancy;
         this.refusals = refusals;
+        trials = new TrialBudget(model);
         measuredNanos = model.gateway.scheduler.getNanos() - THRESHOLDS.recheckNanos();
         claimedNanos = measuredNanos;
         congestedNanos = measuredNanos;
@@ -115,6 +116,10 @@ public final class CapacityAdmission {
     /** Whether a replica of {@code digest} exists, or one can be expected within {@code remainingNanos}. */
     public boolean canServeInTime(String digest, long remainingNanos, long nowNanos) {
         return replicas.hasReplica(digest) || checkLoad(digest, remainingNanos, nowNanos) == null;
+    }
+
+    public void recordTrialTimeout(long nowNanos) {
+        trials.recordTimeout(nowNanos);
     }
 
     /** {@code trial}: the attempt had less time than the mean execution. */
