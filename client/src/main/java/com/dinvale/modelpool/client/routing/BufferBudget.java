@@ -44,17 +44,21 @@ public final class BufferBudget {
     private final AtomicLong reservedBytes = new AtomicLong();
     private final Queue<Claim> criticalClaims = new ConcurrentLinkedQueue<>();
     private final Queue<Claim> sharedClaims = new ConcurrentLinkedQueue<>();
-    private final ResponseShares shares;
+    private final ResponseShares largeShares;
+    /** Separate, so that a model's unread large responses do not use up the share of its medium ones. */
+    private final ResponseShares mediumShares;
 
     public BufferBudget(long limitBytes) {
         this.limitBytes = limitBytes;
-        shares = new ResponseShares(limitBytes / 8);
+        largeShares = new ResponseShares(limitBytes / 8);
+        mediumShares = new ResponseShares(limitBytes / 8);
     }
 
     /** Creates the permit that a large response needs before it makes its {@link Claim}. */
     ResponseShares.Permit createPermit(String modelName, Claim claim) {
         boolean large = claim.bodyBytes > MAX_MEDIUM_BYTES;
         long sharedBytes = getLimitBytes(large ? Use.LARGE_BODY : Use.MEDIUM_RESPONSE, claim.critical);
+        ResponseShares shares = large ? largeShares : mediumShares;
         return shares.new Permit(modelName, claim.bodyBytes, sharedBytes, /* ordered= */ large);
     }
 

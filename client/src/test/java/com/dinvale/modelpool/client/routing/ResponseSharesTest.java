@@ -36,6 +36,13 @@ class ResponseSharesTest {
     }
 
     @Test
+    void mediumResultsPassAlthoughTheirModelsExceedTheirSharesForLargeOnes() {
+        List<String> modelNames = List.of("archive", "archive", "invoice");
+        assertThat(modelNames).allMatch(name -> createResponse(name, 58).tryReserveWhole());
+        assertThat(modelNames).allMatch(name -> createResponse(name, 1).tryReserveWhole());
+    }
+
+    @Test
     void smallerResultsDoNotStarveALargerOneOfTheirModel() {
         ResponseBuffer first = createResponse("archive", 60);
         ResponseBuffer larger = createResponse("archive", 80);
