@@ -6,7 +6,7 @@
 
 **Fix.** New gateways are then added without a vote or a share. They serve on the leader's lease and borrow quota, and get both with the next ordinary change. Adding them as voters is unsafe: the sets in between have majorities that no fence covers. The simulator found a mistake in the first version, in 3 of 1,500 seeds: a set without any voter had an empty blocking set.
 
-**Still open.** Changes get 503 until the removals are forced, and the missing gateways keep their quota shares: without a survivor, non-critical requests get 429. Changes also get 503 while the disks of more than half of the gateways hang or are read-only.
+**Still open.** Changes get 503 until the removals are forced, and the missing gateways keep their quota shares: without a survivor, non-critical requests get 429. Changes also get 503 while the disks of more than half of the gateways hang or are read-only. If the controllers restart too, [nothing is served](bug-rollback-after-gateway-restart.md) until those removals. That needs no crash: controllers that stop together with their gateways exit before they have removed them, and the gateways may return under new ids.
 
 **No fix is possible.** In one execution two of three gateways and a worker have crashed; in another they run behind a partition. The leader receives the same messages in both. In the second, those gateways receive the same messages as when the controllers are down, so P7 makes them serve for good. An acknowledgement at any time would break P5 there, and giving their shares away would break P3. A gateway whose disk takes no write would return from a restart with an older policy that it takes for its newest, so it can no more witness a revocation than a crashed one.
 

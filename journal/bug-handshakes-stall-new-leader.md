@@ -22,7 +22,7 @@ kernel's queue then outlasted the dials. The two were not measured separately ag
 | From the start of `set quota` to its revision on every worker | 1.7 to 3.7 s | 1.6 to 2.7 s |
 | Replica changes | 2,888 to 3,464 | 2,641 to 4,387 |
 
-The collapse did not occur on these CPUs, and no real workers have run with the fix. The replica changes did not fall.
+The collapse did not occur on these CPUs, and no real workers have run with the fix. The replica changes did not fall. They count every entry of an assignment; in one run with 400 workers, a failover had 251 of them, and the new leader's events had no load, eviction, pin or unpin. The events at 4,000 were not read.
 
 **Cost:** If a connection is lost silently during its handshake, that address is dialled again after 10 s, not 1 s.
 

@@ -16,9 +16,9 @@ Asking the gateways at every election was rejected: the loss of one of two zones
 
 **Cost.** If a majority of the controllers restarts while half of the gateways are down, the others serve nothing until those return or are removed by force. The nodes cannot tell that from a rollback. An acknowledgement includes a synced write on the gateways. The restore after a rollback needs `--accept-lost-revocations` if the gateways have restarted.
 
-A later black-box test showed that one gateway with an old disk overruled two newer gateways and a worker, which had the change and connected 15 s later. Now a gateway that had no state at the verification overrules nobody in that term. And no majority overrules a node whose revision a leader of this very history created, because no copy of the cluster has such a revision.
+A later black-box test showed that one gateway with an old disk overruled two newer gateways and a worker, which had the change and connected 15 s later. Now a gateway that had no state at the verification overrules nobody in that term. And no majority overrules a node whose revision a leader of this very history created, because no copy of the cluster has such a revision. That stopped the leader, but the old gateway went on renewing its own lease. So after such proof, the leader's refusal also suspends each gateway that lacks the change, until a leader grants it a lease.
 
-**No fix is possible** if no node that reaches the leader has the change. The nodes then see exactly what they would had it never been made. The same holds for an unlisted node whose revision is from a term that the log has lost entirely, once a majority of the gateways has adopted the old history and the leader does not know that they began without state: it looks like a node of a copy of the cluster, which must not stop the original. P4 excludes a majority of old disks.
+**No fix is possible** if no node that reaches the leader has the change. The nodes then see exactly what they would had it never been made. That includes the time in which the gateways with the change are down, and processes with their ids and empty disks answer in their place. The same holds for an unlisted node whose revision is from a term that the log has lost entirely, once a majority of the gateways has adopted the old history and the leader does not know that they began without state: it looks like a node of a copy of the cluster, which must not stop the original. P4 excludes a majority of old disks.
 
 **The admin API** used to show the old pool until a gateway connected, so a backup or `artifacts gc` could rely on it. Reads, deletions of artifacts and changes of members now wait for the verification, and get 503 after 7 s. The gateways, the status, the events and the store's address stay readable, under that log's tokens, so that an operator can remove gateways. The cost: no backup can be saved in that state.
 

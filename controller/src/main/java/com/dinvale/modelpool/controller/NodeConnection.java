@@ -141,11 +141,12 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     }
 
     void redirectNode(String leaderAddress, String errorMessage) {
+        redirectNode(Redirect.newBuilder().setLeaderAddress(leaderAddress).setErrorMessage(errorMessage));
+    }
+
+    void redirectNode(Redirect.Builder redirect) {
         send(ControllerMessage.newBuilder()
-                .setRedirect(Redirect.newBuilder()
-                        .setLeaderAddress(leaderAddress)
-                        .setErrorMessage(errorMessage)
-                        .addAllControllerAddresses(listControllerAddresses()))
+                .setRedirect(redirect.addAllControllerAddresses(listControllerAddresses()))
                 .build());
         close();
     }

@@ -144,6 +144,15 @@ final class RollbackDetector {
                 : cause;
     }
 
+    /** Returns whether {@code version} is part of this history, and that has certainly lost changes. */
+    boolean isOutdated(PolicyVersion version) {
+        Policy policy = context.getPolicy().getPolicy();
+        return (!cause.isEmpty() || (suspicionProven && !suspectedCause.isEmpty()))
+                && version.getClusterId().equals(policy.getClusterId())
+                && version.hasSegmentId()
+                && PolicyLineage.includesVersion(policy, version);
+    }
+
     private boolean isConfirmedByMajority() {
         List<GatewayMember> voters = listVoters();
         Set<String> ids = verification.isDone() ? confirmedIds : statefulIds;

@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PolicyVersion;
+import com.dinvale.modelpool.api.proto.Redirect;
 import com.dinvale.modelpool.api.proto.Welcome;
 import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.controller.service.LeaderService;
@@ -69,7 +70,9 @@ final class SessionRegistry {
     void admitNode(NodeConnection connection) {
         String refusal = getRefusal(connection);
         if (!refusal.isEmpty()) {
-            connection.redirectNode("", refusal);
+            connection.redirectNode(Redirect.newBuilder()
+                    .setErrorMessage(refusal)
+                    .setPolicyOutdated(rollbackDetector.isOutdated(connection.getHelloVersion())));
             return;
         }
         if (connection.getRole() == NodeRole.GATEWAY

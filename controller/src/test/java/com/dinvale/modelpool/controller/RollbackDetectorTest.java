@@ -131,6 +131,9 @@ class RollbackDetectorTest {
                         .build());
 
         assertThat(detector.getCause().contains("worker has revision 6")).isEqualTo(expectedRollback);
+        PolicyVersion.Builder version = PolicyVersion.newBuilder().setSegmentId(7);
+        assertThat(detector.isOutdated(version.setRevision(5).build())).isEqualTo(expectedRollback);
+        assertThat(detector.isOutdated(version.setRevision(6).build())).isFalse();
     }
 
     @Test

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * EXPIRED, HELD a policy omits it, moves it or declares it stopped           UNREGISTERED
  * HELD          LEASE_NANOS pass after the last renewal                      EXPIRED
  * HELD          a worker's clock shows that they have passed                 EXPIRED
+ * HELD          a leader reports lost changes; then only a grant renews it   EXPIRED
  * HELD          a policy's new members lack a majority, and no grant holds   EXPIRED
  * </pre>
  *
@@ -49,6 +50,7 @@ final class ApprovalLease {
     private List<GatewayMember> voters = List.of();
     private boolean registered;
     private boolean caughtUp;
+    private boolean suspended;
     private boolean confirmedByLeader;
     private @Nullable LeaseGrant pendingGrant;
     private long leaderExpiryNanos;
@@ -68,13 +70,19 @@ final class ApprovalLease {
         if (!registered) {
             return State.UNREGISTERED;
         }
-        return (nowNanos < getExpiryNanos() && getStartNanos() > endedNanos) ? State.HELD : State.EXPIRED;
+        return (!suspended && nowNanos < getExpiryNanos() && getStartNanos() > endedNanos) ? State.HELD : State.EXPIRED;
     }
 
     /** Discards the renewals that were requested until {@code nowNanos}. The only voter renews its lease at once. */
     void endLease(long nowNanos) {
         endedNanos = nowNanos;
         renewByMajority(nowNanos + 1);
+    }
+
+    /** No majority renews the lease meanwhile, because its members may all lack the same change. */
+    void suspendUntilGrant() {
+        suspended = true;
+        pendingGrant = null;
     }
 
     /** Returns the time of the last {@link #endLease}, or 0. */
@@ -129,6 +137,7 @@ final class ApprovalLease {
             return;
         }
         pendingGrant = null;
+        suspended = false;
         caughtUp = true;
         confirmedByLeader = true;
         leaderExpiryNanos = Math.max(leaderExpiryNanos, grant.getRenewalNanos() + LeaseTiming.LEASE_NANOS);

@@ -258,6 +258,11 @@ public final class GatewayCoordinator {
         reportToLeader(true);
     }
 
+    /** Stops serving until a leader grants a lease, because the applied policy lacks changes that the controllers have lost. */
+    public void suspendLease() {
+        lease.suspendUntilGrant();
+    }
+
     public void onLeaderLost() {
         hasLeader = false;
         leaderTimeoutNanos = 0;

@@ -244,6 +244,19 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
         assertThat(routableIds).endsWith("first again");
     }
 
+    @Test
+    void onlyALeaderRenewsTheLeaseOfAnOutdatedPolicy() {
+        GatewayCoordinator gateway = startWithPolicy(COMMON);
+        gateway.suspendLease();
+        gateway.onPeerMessage(createConfirmation(COMMON).build());
+        assertThat(gateway.hasLease()).isFalse();
+
+        gateway.onLeaderConnected();
+        grantLastRenewal(gateway);
+
+        assertThat(gateway.hasLease()).isTrue();
+    }
+
     private void grantLastRenewal(GatewayCoordinator gateway) {
         gateway.onLeaderMessage(ControllerMessage.newBuilder()
                 .setLease(LeaseReplyMessage.newBuilder()

@@ -328,6 +328,11 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         }
 
         @Override
+        public void onPolicyOutdated() {
+            coordinator.suspendLease();
+        }
+
+        @Override
         public void onControllersUnreachable() {
             coordinator.onLeaderLost();
         }

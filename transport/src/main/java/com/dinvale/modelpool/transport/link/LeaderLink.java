@@ -78,6 +78,9 @@ public final class LeaderLink implements AutoCloseable {
 
         default void onLeaderLost() {}
 
+        /** A leader has lost changes, and this node's policy lacks them too. */
+        default void onPolicyOutdated() {}
+
         /** As many dials in succession as there are controllers have opened no link. */
         default void onControllersUnreachable() {}
     }
@@ -177,6 +180,7 @@ public final class LeaderLink implements AutoCloseable {
         private boolean welcomed;
         private boolean handshakeFailed;
         private boolean ended;
+        private long helloRevision;
         private long heardNanos = clock.getNanos();
         private long timeoutNanos = WELCOME_TIMEOUT_NANOS;
 
@@ -211,6 +215,7 @@ public final class LeaderLink implements AutoCloseable {
                 return;
             }
             link = opened;
+            helloRevision = listener.getPolicyRevision();
             failedDialCount = 0;
             heardNanos = clock.getNanos();
             opened.send(NodeMessage.newBuilder()
@@ -255,6 +260,9 @@ public final class LeaderLink implements AutoCloseable {
                     && !redirect.getErrorMessage().equals(lastRefusal)) {
                 lastRefusal = redirect.getErrorMessage();
                 LOG.error("the controller refuses this node: {}", lastRefusal);
+            }
+            if (redirect.getPolicyOutdated() && listener.getPolicyRevision() == helloRevision) {
+                listener.onPolicyOutdated();
             }
             if (welcomed) {
                 recordMembers(redirect.getControllerAddressesList());
