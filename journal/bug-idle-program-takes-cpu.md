@@ -8,4 +8,4 @@ Suspected by a model-run review, and confirmed by a test with real processes. Ba
 
 **Cost.** Long background work after the load takes up to ten times longer, also on an idle worker.
 
-**Test.** `ProgramResourcesTest.busyBackgroundProcessIsStoppedBetweenRequests`.
+**Test.** `ProgramResourcesTest.busyBackgroundProcessIsStoppedBetweenRequests`, and `BackgroundCpuBudgetTest` for the length of a stop.

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.runtime;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** A token bucket for the CPU time that a program uses beyond that of the slots which its requests hold. Not thread-safe. */
 final class BackgroundCpuBudget {
@@ -18,12 +19,15 @@ final class BackgroundCpuBudget {
     /** Among the fields of {@code /proc/PID/stat} that follow the name: utime, stime, cutime and cstime. */
     private static final List<Integer> CPU_FIELD_INDEXES = List.of(11, 12, 13, 14);
 
+    private final LongSupplier clock;
     private long balanceNanos = BURST_NANOS;
-    private long updateNanos = System.nanoTime();
+    private long updateNanos;
     private long heldSlotCount;
     private long cpuNanos;
 
-    BackgroundCpuBudget(long cpuNanos) {
+    BackgroundCpuBudget(LongSupplier clock, long cpuNanos) {
+        this.clock = clock;
+        updateNanos = clock.getAsLong();
         this.cpuNanos = cpuNanos;
     }
 
@@ -43,7 +47,7 @@ final class BackgroundCpuBudget {
     }
 
     void setHeldSlotCount(long slotCount) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getAsLong();
         balanceNanos += (nowNanos - updateNanos) * heldSlotCount + (nowNanos - updateNanos) / RATE_DIVISOR;
         updateNanos = nowNanos;
         heldSlotCount = slotCount;

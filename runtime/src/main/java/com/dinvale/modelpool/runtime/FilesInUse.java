@@ -3,14 +3,12 @@ package com.dinvale.modelpool.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
-import java.io.File;
 import java.io.FileReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Set;
 
 /** Lists the regular files below a directory that processes have open or mapped. */
@@ -40,9 +38,9 @@ final class FilesInUse {
 
     /** Descriptors come first, because a file may be mapped and closed meanwhile. */
     private void addProcess(long pid) {
-        for (File link : Objects.requireNonNullElse(new File("/proc/" + pid + "/fd").listFiles(), new File[0])) {
+        for (Path link : ProcessTree.listDescriptors(pid)) {
             try {
-                addFile(Files.readSymbolicLink(link.toPath()));
+                addFile(Files.readSymbolicLink(link));
             } catch (IOException expected) {
                 // The descriptor has been closed.
             }

@@ -6,10 +6,10 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * The memory that a program gets for copies of its inputs. Once they have ended, it keeps only as much as it has grown
- * meanwhile, because its allocator may not return freed memory. Not thread-safe.
+ * The memory that processes get for copies of their inputs. Once those have ended, they keep only as much as they have grown
+ * meanwhile, because an allocator may not return freed memory. Not thread-safe.
  */
-final class InputAllowance {
+public final class InputAllowance {
     private final Supplier<List<Integer>> processListing;
     private final Map<Integer, Usage> initialUsagesByPid = new HashMap<>();
     private long inputBytes;
@@ -31,11 +31,11 @@ final class InputAllowance {
         }
     }
 
-    InputAllowance(Supplier<List<Integer>> processListing) {
+    public InputAllowance(Supplier<List<Integer>> processListing) {
         this.processListing = processListing;
     }
 
-    long getAllowedBytes() {
+    public long getAllowedBytes() {
         return Math.min(
                 ModelProtocol.REQUEST_COPY_COUNT * maxInputBytes,
                 ModelProtocol.REQUEST_COPY_COUNT * allowedInputBytes + retainedBytes);
@@ -53,12 +53,16 @@ final class InputAllowance {
         }
     }
 
+    public void setInputs(long totalBytes) {
+        addInputs(totalBytes - inputBytes);
+    }
+
     void removeInputs(long byteCount) {
         inputBytes -= byteCount;
     }
 
     /** Removes the allowance for the inputs that had ended before the previous call. */
-    void reduceAllowance() {
+    public void reduceAllowance() {
         if (allowedInputBytes - recentInputBytes >= ModelProtocol.INPUT_STEP_BYTES) {
             allowedInputBytes = recentInputBytes;
             retainedBytes = measureGrowthBytes();

@@ -38,6 +38,11 @@ public final class Linux {
     private static final int O_CLOEXEC = 0x80000;
     private static final int F_SETLEASE = 1024;
     private static final int F_RDLCK = 0;
+    private static final int AT_FDCWD = -100;
+    private static final int STATX_BYTES = 256;
+    private static final int STATX_BLOCKS = 0x400;
+    private static final int STATX_BLOCKS_OFFSET = 48;
+    private static final int STATX_BLOCK_BYTES = 512;
     private static final int CPU_MASK_WORDS = 64;
 
     private static final MemorySegment CLOCK_GETTIME = findFunction("clock_gettime");
@@ -202,6 +207,21 @@ public final class Linux {
     /** Returns false if the file is open for writing, or its file system has no leases. */
     static boolean acquireReadLease(int descriptor) {
         return callFunction(findFunction("fcntl"), descriptor, F_SETLEASE, F_RDLCK) == 0;
+    }
+
+    /** Returns the size of a file without its holes, or 0 if it does not exist. */
+    static long getAllocatedBytes(Path path) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
+            long _ = Libc.callWithArguments(
+                    findFunction("statx"),
+                    AT_FDCWD,
+                    arena.allocateFrom(path.toString()).address(),
+                    0,
+                    STATX_BLOCKS,
+                    status.address());
+            return status.get(JAVA_LONG, STATX_BLOCKS_OFFSET) * STATX_BLOCK_BYTES;
+        }
     }
 
     public static void closeDescriptor(int descriptor) {

@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.StringTokenizer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Lists threads and descendants. Unlike {@link ProcessHandle#descendants}, it does not read every process of the machine. */
 public final class ProcessTree {
@@ -29,6 +31,13 @@ public final class ProcessTree {
             threadIds.add(Integer.parseInt(name));
         }
         return threadIds;
+    }
+
+    /** Returns the links in {@code /proc/PID/fd}, or nothing if the process has exited. */
+    static List<Path> listDescriptors(long pid) {
+        return Stream.of(Objects.requireNonNullElse(new File(getDirectory(pid), "fd").listFiles(), new File[0]))
+                .map(File::toPath)
+                .toList();
     }
 
     /** Returns parents before their children. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +134,7 @@ final class Program {
     synchronized void removeRequest(int threadId, long byteCount) {
         allowance.removeInputs(byteCount);
         if (cpuBudget == null) {
-            cpuBudget = new BackgroundCpuBudget(BackgroundCpuBudget.readCpuNanos(listProcesses()));
+            cpuBudget = new BackgroundCpuBudget(System::nanoTime, BackgroundCpuBudget.readCpuNanos(listProcesses()));
         }
         requests.remove(threadId);
         applyRequests();
@@ -196,7 +197,18 @@ final class Program {
             chargeCpuTime(BackgroundCpuBudget.readCpuNanos(pids));
             if (++tickCount % ALLOWANCE_TICK_COUNT == 0) {
                 reduceAllowance();
+                checkMemoryFiles(pids);
             }
+        }
+    }
+
+    /** Shared mappings are left out, because they may be those of the same files. */
+    private void checkMemoryFiles(List<Integer> pids) {
+        long fileBytes = MemoryFiles.sumAllocatedBytes(pids);
+        if (fileBytes > 0
+                && fileBytes + sumBytes(pids, "status", "RssAnon") > limitBytes + allowanceBytes
+                && fileBytes + sumBytes(pids, "smaps_rollup", "Pss_Anon") > limitBytes + allowanceBytes) {
+            System.exit(ModelProtocol.OUT_OF_MEMORY_STATUS);
         }
     }
 
@@ -207,10 +219,12 @@ final class Program {
         }
     }
 
-    private static long sumBytes(List<Integer> pids, String fileName, String firstField, String secondField) {
+    private static long sumBytes(List<Integer> pids, String fileName, String... fields) {
         return pids.stream()
                 .map(child -> ProcessTree.readFile(child, fileName))
-                .mapToLong(text -> ProcessTree.parseBytes(text, firstField) + ProcessTree.parseBytes(text, secondField))
+                .mapToLong(text -> Stream.of(fields)
+                        .mapToLong(field -> ProcessTree.parseBytes(text, field))
+                        .sum())
                 .sum();
     }
 

@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.Progress;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.runtime.ProcessTree;
 import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.worker.WorkerFixture.Reply;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
@@ -316,6 +317,25 @@ class ContainmentTest {
                 .isLessThan(16 << 10);
     }
 
+    private long readDataLimitBytes() {
+        String limits = ProcessTree.readFile(worker.listProcesses().getFirst().pid(), "limits");
+        return Long.parseLong(limits.substring(limits.indexOf("Max data size")).split(" +", -1)[3]);
+    }
+
+    @Test
+    void allowanceForInputsEndsWithThem() throws IOException {
+        loadSquareModel(16 << 20);
+        long initialBytes = readDataLimitBytes();
+        int inputBytes = 32 << 20;
+
+        worker.sendRequest("square", Tensor.createBytes("unknown", new byte[inputBytes]))
+                .join();
+
+        waitUntil("the limit to fall", () -> readDataLimitBytes() < initialBytes + inputBytes);
+        assertThat(worker.sendRequest("square", createShape(1000)).join().outputs())
+                .hasSize(1);
+    }
+
     private long countPageFaults() throws IOException {
         String stat = Files.readString(
                 Path.of("/proc/" + worker.listProcesses().getFirst().pid() + "/stat"));
@@ -323,14 +343,25 @@ class ContainmentTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-onnx-tensors-remapped.md", message = "page faults per request")
     void largeTensorsReuseThePagesOfEarlierRequests() throws IOException {
+        assertPagesAreReused(1000);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-onnx-tensors-remapped.md", message = "page faults per request")
+    void tensorsAboveEightMebibytesReuseThePagesOfEarlierRequests() throws IOException {
+        assertPagesAreReused(1500);
+    }
+
+    private void assertPagesAreReused(int matrixSize) throws IOException {
         loadSquareModel(128 << 20);
         long minFaultCount = Long.MAX_VALUE;
 
         for (int count = 0; count < 20; count++) {
             long initialFaultCount = countPageFaults();
-            assertThat(worker.sendRequest("square", createShape(1000)).join().outputs())
+            assertThat(worker.sendRequest("square", createShape(matrixSize))
+                            .join()
+                            .outputs())
                     .hasSize(1);
             minFaultCount = Math.min(minFaultCount, countPageFaults() - initialFaultCount);
         }

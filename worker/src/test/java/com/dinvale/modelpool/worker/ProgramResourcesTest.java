@@ -61,17 +61,34 @@ class ProgramResourcesTest extends ProgramFixture {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-memory-not-strict.md", message = "status beyond the memory limit")
     void memoryInUnmappedFilesCountsTowardsTheLimit() throws IOException {
         loadProgram("");
 
         Completed completed = sendCommand("""
                 python3 -c 'import ctypes, os, time
                 os.posix_fallocate(ctypes.CDLL(None).memfd_create(b"file", 0), 0, 160 << 20)
-                time.sleep(0.5)'""").join().message().getCompleted();
+                time.sleep(20)'""").join().message().getCompleted();
 
         assertThat(completed.getStatus()).as("status beyond the memory limit").isEqualTo(Completed.Status.MODEL_FAILED);
         assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.MEMORY_EXCEEDED);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-memory-not-strict.md", message = "status beyond the memory limit")
+    void memoryInClosedFilesCountsTowardsTheLimit() throws IOException {
+        loadProgram("");
+
+        Completed completed = sendCommand("""
+                python3 -c 'import ctypes, os, time
+                libc = ctypes.CDLL(None)
+                for _ in range(16):
+                    descriptor = libc.memfd_create(b"file", 0)
+                    os.posix_fallocate(descriptor, 0, 10 << 20)
+                    libc.mmap(None, 1, 1, 1, descriptor, 0)
+                    os.close(descriptor)
+                time.sleep(2)'""").join().message().getCompleted();
+
+        assertThat(completed.getStatus()).as("status beyond the memory limit").isEqualTo(Completed.Status.MODEL_FAILED);
     }
 
     @Test

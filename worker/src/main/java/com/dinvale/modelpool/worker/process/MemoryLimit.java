@@ -2,12 +2,14 @@ package com.dinvale.modelpool.worker.process;
 
 import com.dinvale.modelpool.api.ByteSizes;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.runtime.InputAllowance;
 import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.runtime.ModelProtocol;
 import com.dinvale.modelpool.runtime.ProcessTree;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * The hard limit on one process's private memory ({@code RLIMIT_DATA}). It needs no privilege, and an allocation
@@ -24,13 +26,15 @@ final class MemoryLimit {
     private final long memoryBytes;
     private final long baseBytes;
     private long baseResidentBytes;
-    private long inputBytes;
+    private final InputAllowance allowance;
+    private long allowanceBytes;
     private long reserveBytes;
 
     /** Limits a process that has not loaded yet. While it loads, it may hold one more copy of the artifact. */
     MemoryLimit(long pid, long memoryBytes, long artifactBytes) {
         this.pid = pid;
         this.memoryBytes = memoryBytes;
+        allowance = new InputAllowance(() -> List.of((int) pid));
         String status = ProcessTree.readFile(pid, "status");
         baseBytes = ProcessTree.parseBytes(status, "VmData");
         baseResidentBytes = ProcessTree.parseBytes(status, "VmRSS");
@@ -73,10 +77,22 @@ final class MemoryLimit {
         return ProcessTree.parseBytes(ProcessTree.readFile(pid, "status"), "VmData") <= getLimitBytes() - reserveBytes;
     }
 
-    /** Makes room for requests with {@code totalBytes} of inputs. It stays, because the allocator keeps freed memory. */
+    /** Makes room for requests with {@code totalBytes} of inputs. */
     void allowInputs(long totalBytes) {
-        if (totalBytes - inputBytes >= ModelProtocol.INPUT_STEP_BYTES) {
-            inputBytes = totalBytes;
+        allowance.setInputs(totalBytes);
+        applyAllowance();
+    }
+
+    /** Removes the room for the inputs that had ended before the previous call. {@code totalBytes} remain. */
+    void reduceAllowance(long totalBytes) {
+        allowance.setInputs(totalBytes);
+        allowance.reduceAllowance();
+        applyAllowance();
+    }
+
+    private void applyAllowance() {
+        if (allowanceBytes != allowance.getAllowedBytes()) {
+            allowanceBytes = allowance.getAllowedBytes();
             Linux.setDataLimit(pid, getLimitBytes());
         }
     }
@@ -87,10 +103,6 @@ final class MemoryLimit {
     }
 
     private long getLimitBytes() {
-        return baseBytes
-                + reserveBytes
-                + memoryBytes
-                + ModelProtocol.RUNTIME_HEADROOM_BYTES
-                + ModelProtocol.REQUEST_COPY_COUNT * inputBytes;
+        return baseBytes + reserveBytes + memoryBytes + ModelProtocol.RUNTIME_HEADROOM_BYTES + allowanceBytes;
     }
 }

@@ -253,6 +253,8 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     /** Runs once per tick of the watchdog, unless the process is suspended. Returns why it is hung, if it is. */
     @Nullable
     String checkRequests() {
+        memoryLimit.reduceAllowance(
+                requests.stream().mapToLong(request -> request.input.byteCount).sum());
         for (Request request : requests) {
             if (request.timeout != null && request.running && request.timeout.countTick()) {
                 long overdueCount = requests.stream().filter(Request::isOverdue).count();
