@@ -4,9 +4,7 @@ Found by a model-run black-box test: MobileNetV2 took 20 ms instead of 7 to 9 wi
 
 **Cause.** The [fix of fragmentation](bug-onnx-heap-fragmentation.md) maps and faults in each tensor above a 64th of the memory.
 
-**Partial fix.** `TensorHeap` serves tensors of up to 8 MiB from the heap until that has grown by the runtime's headroom of 64 MiB, so their fragments take nothing from `memory`. RESULTS
-
-**Still open** for tensors above both 8 MiB and a 64th of the memory: the heap needs several times their size, and requests that fit `memory` would fail again. A larger `memory` avoids it. These attempts ran a network of MobileNetV2's shape with a batch of 4 and 256 MiB, and a loop of 2,000 tiny steps on four slots. The figures are median CPU times in two alternating runs on a busy machine, with glibc 2.36.
+**Open.** A larger `memory` avoids it. These attempts ran a network of MobileNetV2's shape with a batch of 4 and 256 MiB, and a loop of 2,000 tiny steps on four slots. The figures are median CPU times in two alternating runs on a busy machine, with glibc 2.36.
 
 | Allocator | Network, ms | Its page faults | Loop, ms |
 |---|---|---|---|
@@ -21,4 +19,4 @@ Found by a model-run black-box test: MobileNetV2 took 20 ms instead of 7 to 9 wi
 
 None was kept: each gives up some of the memory limit's correctness for speed.
 
-**Tests.** `ContainmentTest` of the worker: `largeTensorsReuseThePagesOfEarlierRequests`; `tensorsAboveEightMebibytesReuseThePagesOfEarlierRequests` is expected to fail.
+**Test.** `ContainmentTest.largeTensorsReuseThePagesOfEarlierRequests` of the worker, expected to fail.

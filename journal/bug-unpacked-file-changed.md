@@ -15,11 +15,11 @@ Found by a model-run black-box test of workers: after a write through a hard lin
 | Attempt | Outcome |
 |---|---|
 | Reading all files again when the load ends | Missed a page that was evicted, read wrongly, evicted again and read correctly |
-| Page faults as the sign of an eviction | 1 of 60 loads of 79 MB failed with 90 GiB free. The suspects are compaction, which unmaps a large folio to split it, and the JVM's own faults. Files are now written page by page, which creates no large folio, and the page table shows neither a migration nor a foreign fault as an eviction |
+| Page faults as the sign of an eviction | 1 of 60 loads of 79 MB failed with 90 GiB free. The suspects are compaction, which unmaps a large folio to split it, and the JVM's own faults. Files are now written page by page, which creates no large folio (during one compaction, 512 MiB written that way had no fault, and 27 if written in blocks of 64 KiB), and the page table shows neither a migration nor a foreign fault as an eviction |
 | Ignoring a fault unless `/proc/vmstat` shows a reclaim | Missed evictions of a few pages, because the kernel sums those counters in batches |
 | Counting only the program's own disk reads | Missed a page that another process had read |
 | Unmapping a file after 5 to 10 s without an open | A model-run black-box test found that a table of 2 GB was verified again after each pause, past the deadline |
 
-**Cost.** A load needs room in memory for the files that it opens, and fails for as long as there is none. A replica holds one mapping per file. With 49,000 files and 900 MB, a load took 7.8 s, against 8.3 s with the second read (one run each). A request fails if its files are evicted in each of three runs and the last two results differ.
+**Cost.** A load needs room in memory for the files that it opens, and fails for as long as there is none. Writing page by page takes 0.9 s more per GiB. A replica holds one mapping per file. With 49,000 files and 900 MB, a load took 7.8 s, against 8.3 s with the second read (one run each). A request fails if its files are evicted in each of three runs and the last two results differ.
 
 **Tests.** `ArchiveIntegrityTest`, which changes the image of a loop device, and `ArchiveVerifierTest`.

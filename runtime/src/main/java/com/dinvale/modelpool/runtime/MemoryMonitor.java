@@ -66,10 +66,7 @@ final class MemoryMonitor {
     /** What counts towards the limit without being resident, such as thread stacks. */
     private final long untouchedBytes;
 
-    private final TensorHeap heap;
-
-    MemoryMonitor(TensorHeap heap) {
-        this.heap = heap;
+    MemoryMonitor() {
         String status = readStatus();
         untouchedBytes = ProcessTree.parseBytes(status, "VmData")
                 - ProcessTree.parseBytes(status, "RssAnon")
@@ -81,7 +78,6 @@ final class MemoryMonitor {
     synchronized Registration registerRequest(int threadId, Runnable stopAction) {
         MemoryBallast.acquireBallast();
         requests.add(new Registration(threadId, stopAction));
-        heap.updateThreshold(requests.size());
         notifyAll();
         return requests.getLast();
     }
@@ -112,7 +108,6 @@ final class MemoryMonitor {
         while (requests.isEmpty()) {
             wait();
         }
-        heap.updateThreshold(requests.size());
     }
 
     /** Returns the request that has touched the most new pages, or the oldest if there is no memory to find out. */

@@ -41,10 +41,7 @@ public enum ModelRuntime {
     Model loadModel(LoadRequest request, @Nullable UnpackedArchive archive) throws IOException {
         return switch (this) {
             case SYNTHETIC -> new SyntheticModel(request.artifact(), request.memoryBytes());
-            case ONNX ->
-                new OnnxModel(
-                        archive == null ? request.artifact() : archive.findFile("model.onnx", "*.onnx"),
-                        request.memoryBytes());
+            case ONNX -> new OnnxModel(archive == null ? request.artifact() : archive.findFile("model.onnx", "*.onnx"));
             case PROCESS -> {
                 if (archive == null) {
                     throw new InvalidInputException("an artifact of the runtime process must be a ZIP archive with a "

@@ -27,14 +27,12 @@ final class OnnxModel implements Model {
     private final Signature signature;
     private final MemoryMonitor memoryMonitor;
 
-    OnnxModel(Path artifact, long memoryBytes) throws IOException {
-        TensorHeap heap = new TensorHeap(memoryBytes);
+    OnnxModel(Path artifact) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             allocator = OrtFunction.GET_DEFAULT_ALLOCATOR.query(arena);
             session = createSession(artifact, arena);
             signature = readSignature(arena);
-            heap.finishLoad();
-            memoryMonitor = new MemoryMonitor(heap);
+            memoryMonitor = new MemoryMonitor();
         } catch (InvalidInputException | OperationFailedException e) {
             String advice = String.valueOf(e.getMessage()).contains("External data")
                     ? "; push a ZIP archive of the model and its external weights"

@@ -343,25 +343,14 @@ class ContainmentTest {
     }
 
     @Test
-    void largeTensorsReuseThePagesOfEarlierRequests() throws IOException {
-        assertPagesAreReused(1000);
-    }
-
-    @Test
     @ExpectedFailure(journal = "bug-onnx-tensors-remapped.md", message = "page faults per request")
-    void tensorsAboveEightMebibytesReuseThePagesOfEarlierRequests() throws IOException {
-        assertPagesAreReused(1500);
-    }
-
-    private void assertPagesAreReused(int matrixSize) throws IOException {
+    void largeTensorsReuseThePagesOfEarlierRequests() throws IOException {
         loadSquareModel(128 << 20);
         long minFaultCount = Long.MAX_VALUE;
 
         for (int count = 0; count < 20; count++) {
             long initialFaultCount = countPageFaults();
-            assertThat(worker.sendRequest("square", createShape(matrixSize))
-                            .join()
-                            .outputs())
+            assertThat(worker.sendRequest("square", createShape(1000)).join().outputs())
                     .hasSize(1);
             minFaultCount = Math.min(minFaultCount, countPageFaults() - initialFaultCount);
         }

@@ -4,6 +4,7 @@ import ai.onnxruntime.OrtException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.runtime.ModelMain;
+import com.dinvale.modelpool.runtime.ModelProtocol;
 import com.dinvale.modelpool.runtime.ModelRuntime;
 import com.google.gson.stream.JsonReader;
 import java.io.File;
@@ -52,6 +53,12 @@ public final class ModelCommand {
      * only for models so small that hundreds share a machine. The thresholds keep C2 out of the start itself.
      */
     private static final long C2_MIN_MEMORY_BYTES = 32 << 20;
+
+    /** A tensor above this part of the memory gets its own mapping: journal/bug-onnx-heap-fragmentation.md. */
+    private static final int MMAP_THRESHOLD_DIVISOR = 64;
+
+    /** The largest threshold that glibc accepts. */
+    private static final long MAX_MMAP_THRESHOLD_BYTES = 32 << 20;
 
     private static final List<String> C1_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
     private static final List<String> C2_OPTIONS = List.of(
@@ -130,6 +137,13 @@ public final class ModelCommand {
         builder.environment().put("LC_ALL", "C.UTF-8");
         builder.environment().put("MALLOC_ARENA_MAX", "1");
         builder.environment().put("ORT_DISABLE_TELEMETRY", "1");
+        if (runtime == ModelRuntime.ONNX) {
+            long thresholdBytes = Math.min(
+                    (memoryBytes + ModelProtocol.RUNTIME_HEADROOM_BYTES) / MMAP_THRESHOLD_DIVISOR,
+                    MAX_MMAP_THRESHOLD_BYTES);
+            builder.environment().put("MALLOC_MMAP_THRESHOLD_", Long.toString(thresholdBytes));
+            builder.environment().put("MALLOC_TRIM_THRESHOLD_", Long.toString(2 * thresholdBytes));
+        }
         if (runtime == ModelRuntime.PROCESS) {
             builder.environment().put("PATH", System.getenv().getOrDefault("PATH", "/usr/bin:/bin"));
         }
