@@ -7,10 +7,19 @@
 
 **Cause:** Each gateway counts on all slots until its response times include the others' backlog.
 
-**Fix:** Open. Raising the expected wait by the observed rate of results left 33, but refused over a third of a burst at one
-gateway that fitted its deadline, and was withdrawn. A gateway learns of
-the others' requests only from its first results. Until then a surge at all gateways looks like a burst at one, which fits its
-deadline. Counting on 1/N of the slots gave fewer than 20, but refused that burst (`burstThatFitsTheDeadlineIsAdmittedWhole`).
-Not tried: a notice from the worker for an attempt that it queues behind others.
+**Partial fix:** A dispatch carries the number of requests that wait at its gateway, and a full worker's refusal returns the sum for the other gateways
+(`GatewayQueues`). A gateway adds them to its expected wait, as far as that leaves it 1/N of the slots. Nodes of 0.3.0 report none.
 
-**Test:** `AdmissionTest.coldSurgeAtSeveralGatewaysIsRefusedInsteadOfTimingOut` is expected to fail.
+| Option | `DEADLINE` | Verdict |
+|---|---|---|
+| None | 108 to 145 in seven seeds | |
+| Raise the wait by the observed rate of results | 33 | Refuses a third of a burst that fits |
+| Count on 1/N of the slots | Under 20 | Refuses that burst too |
+| A start notice with the wait, for deeply queued attempts | 96 | The workers' queues are short; the backlog is at the gateways |
+| The gateway's share of the full queues | 92 | The shares oscillate, and each gateway admits at its peak |
+| **Exchange the waiting counts** | 30 to 48 in seven seeds | Bursts that fit are admitted whole |
+| That, and a dispatch to a full worker whenever the queue has grown | 17 to 28 in seven seeds | Meets the test's limit in its own seed only, and doubles the losses of bursts near the capacity in two seeds |
+
+**Open:** the counts are up to one service time old. Within that time, a surge that goes on at the other gateways cannot be told from bursts that have ended and fit.
+
+**Test:** `AdmissionTest.gatewaysCountEachOthersWaitingRequestsInAColdSurge`; `coldSurgeAtSeveralGatewaysIsRefusedInsteadOfTimingOut` is expected to fail.

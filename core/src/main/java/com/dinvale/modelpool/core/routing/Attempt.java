@@ -109,6 +109,7 @@ final class Attempt<P> {
                 .setRuntime(replica.version.getRuntime())
                 .setMemoryBytes(replica.version.getMemoryBytes())
                 .setMode(mode)
+                .setWaitingCount(call.queue.countCalls())
                 .setMaxWaitNanos(Math.min(target.maxWaitNanos(), lastStartNanos - sentNanos));
         id = session.sendDispatch(dispatch, inputs, lastStartNanos, deadlineNanos, this);
         initialTransferNanos = session.getTransferNanos(id);
@@ -297,6 +298,8 @@ final class Attempt<P> {
             model.gateway.roundTrip.addSample(nowNanos - sentNanos);
             if (target.mode() == DispatchMode.QUEUE || refused.getFreeInNanos() <= target.maxWaitNanos()) {
                 // The worker's queue is full.
+                call.queue.admission.recordFullQueue(
+                        refused.getFreeInNanos(), refused.getForeignWaitingCount(), nowNanos);
                 replica.backOffUntil(nowNanos
                         + Math.max(THRESHOLDS.pollNanos(), model.getExecutionNanos() / replica.getSlotCount()));
             }

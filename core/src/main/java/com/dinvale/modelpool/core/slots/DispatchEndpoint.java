@@ -199,9 +199,17 @@ public final class DispatchEndpoint<P> {
                         Refused.newBuilder().setCause(approved ? Refused.Cause.NOT_READY : Refused.Cause.NOT_APPROVED));
                 return;
             }
+            // A gateway with waiting requests tries a full queue again within one service time.
+            replica.gatewayQueues.recordDispatch(
+                    getGatewayKey(), dispatch.getWaitingCount(), 2 * replica.getServiceNanos(), scheduler.getNanos());
             SessionAttempt attempt = new SessionAttempt(dispatch, replica, input);
             attempts.put(dispatch.getAttemptId(), attempt);
             slots.submitAttempt(replica, attempt);
+        }
+
+        /** Returns a value that is equal on the links of one gateway. */
+        private Object getGatewayKey() {
+            return channelId == 0 ? this : channelId;
         }
 
         /** Looks on this link, and on the other links that have {@code messageChannelId}. */
@@ -292,6 +300,8 @@ public final class DispatchEndpoint<P> {
                         Refused.newBuilder()
                                 .setCause(cause)
                                 .setFreeInNanos(freeInNanos)
+                                .setForeignWaitingCount(replica.gatewayQueues.countForeignRequests(
+                                        getGatewayKey(), scheduler.getNanos()))
                                 .setBacklog(slots.getEstimator().countBacklog(replica))
                                 .setRunNanos(getRunNanos(scheduler.getNanos())));
             }

@@ -17,6 +17,7 @@ public final class SlotReplica<P> {
     final ReplicaExecutor<P> executor;
     final Runnable onDrained;
     final SlotUsage usage;
+    final GatewayQueues gatewayQueues = new GatewayQueues();
     final ArrayDeque<Attempt<P>> queue = new ArrayDeque<>(4);
 
     /** The running and the suspended attempts, oldest first. */

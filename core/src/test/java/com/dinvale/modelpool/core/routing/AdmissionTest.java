@@ -547,4 +547,26 @@ class AdmissionTest {
 
         assertThat(requests).extracting(Request::getStatus).contains("OK").containsOnlyOnce("DEADLINE");
     }
+
+    @ParameterizedTest
+    @CsvSource({"100, 0", "60, 15", "28, 28"})
+    void burstsAtSeveralGatewaysThatFitTheDeadlineAreAdmittedWhole(int firstGatewayCount, int otherGatewayCount) {
+        pool.addModel("model", Priority.BULK, 2000);
+        addReplicas(4, 100);
+        List<Request> requests = new ArrayList<>();
+        for (int index = 0; index < firstGatewayCount; index++) {
+            IntStream.range(0, index < otherGatewayCount ? 4 : 1)
+                    .forEach(gatewayIndex -> requests.add(pool.sendRequest(gatewayIndex, "model")));
+            pool.clock.advanceBy(2 * MILLISECOND);
+        }
+        pool.clock.advanceBy(2 * SECOND);
+
+        assertThat(requests.stream().filter(request -> !request.hasResult()).count())
+                .isZero();
+    }
+
+    @Test
+    void gatewaysCountEachOthersWaitingRequestsInAColdSurge() {
+        assertThat(countFallbacksOfColdSurge()).isLessThan(70);
+    }
 }

@@ -116,7 +116,8 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
         if (payload.readableBytes() <= MAX_INLINE_BYTES
                 && !context.largeResultModels().contains(dispatch.getModel())) {
             modelsByInlineAttempt.put(dispatch.getAttemptId(), dispatch.getModel());
-            mainLink.send(message, payload.retainedDuplicate());
+            mainLink.send(
+                    dispatch.getWaitingCount() > 0 ? addChannelId(message) : message, payload.retainedDuplicate());
         } else {
             PayloadLink link = getPayloadLink(findPriority(dispatch.getModel()));
             GatewayMessage identified = addChannelId(message);

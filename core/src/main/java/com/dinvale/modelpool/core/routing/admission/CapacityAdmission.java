@@ -49,6 +49,9 @@ public final class CapacityAdmission {
     private long claimedNanos;
     private long congestedNanos;
 
+    /** When the last full queue of a worker, and the requests that then waited at the other gateways, will have started. */
+    private long foreignDrainNanos;
+
     /** {@code queueDigest} is empty for the queue of the serving versions. */
     public CapacityAdmission(
             ModelContext model,
@@ -69,6 +72,7 @@ public final class CapacityAdmission {
         measuredNanos = model.gateway.scheduler.getNanos() - THRESHOLDS.recheckNanos();
         claimedNanos = measuredNanos;
         congestedNanos = measuredNanos;
+        foreignDrainNanos = measuredNanos;
         lastRefusalNanos = measuredNanos;
     }
 
@@ -122,6 +126,15 @@ public final class CapacityAdmission {
         trials.recordTimeout(nowNanos);
     }
 
+    /** A worker's full queue takes {@code queueNanos}, and {@code foreignCount} requests wait at the other gateways. */
+    public void recordFullQueue(long queueNanos, int foreignCount, long nowNanos) {
+        foreignDrainNanos = foreignCount == 0
+                ? nowNanos
+                : nowNanos
+                        + queueNanos
+                        + foreignCount * model.getExecutionNanos() / Math.max(1, replicas.countSlots(queueDigest));
+    }
+
     /** {@code trial}: the attempt had less time than the mean execution. */
     public void recordMeasurement(boolean trial, long nowNanos) {
         if (trial) {
@@ -159,10 +172,12 @@ public final class CapacityAdmission {
         long waitNanos = callCount * responseNanos / Math.max(1, Math.max(inFlightCount, slotCount / gatewayCount));
         long drainNanos = (callCount + Math.max(0, inFlightCount - slotCount)) * model.getExecutionNanos() / slotCount;
         if (!expectsCapacity) {
+            // The other gateways' requests go first only as far as they leave this one an equal share of the slots.
+            long foreignNanos = Math.clamp(foreignDrainNanos - nowNanos, 0, drainNanos * (gatewayCount - 1));
             // When a surge begins, the response time does not include the queues yet, but the slots set a limit.
             return Math.max(
                     correctWaitNanos(waitNanos, drainNanos * gatewayCount, callCount + inFlightCount, nowNanos),
-                    drainNanos);
+                    drainNanos + foreignNanos);
         }
         // The response time includes the queues of the few ready replicas, which the loaded ones will not have.
         long loadNanos = loads.isLoading() ? loads.estimateRemainingNanos(nowNanos) : 0;
