@@ -13,7 +13,7 @@ noise.
 stopped worker 37 ms less. It was dropped.
 
 A count by cause, of 8,122 overdue attempts: 3,621 waited behind a long request, 3,893 had no start notice, 546 no reply to a probe, and 62 were on a replica in probation. A quiet network has
-3,521 hedges too, nearly all of the first kind, which is useful (hedging.md). So the test's limit of 1,977 could not be met even without noise; it now applies to the hedges that the noise adds.
+3,521 hedges too, nearly all of the first kind, which is useful (hedging.md). So the test's limit of 1,977 cannot be met even without noise. The noise adds 4,425 hedges, which exceeds it too.
 
 **No safe fix is possible.** Until the late message arrives, it cannot be told from a stopped worker. Each hedge that is saved is therefore time taken from a request on a stopped worker,
 whose deadline is promised, while the number of hedges is not. The retry budget bounds them.

@@ -27,7 +27,7 @@ bound in the second. Only a majority's round trip for every request would leave 
 | (4) | A limit of a third of the burst (commit 27e627e5) | 23 of 25, and healthy gateways refuse (`backlogOfAPausedGatewayDoesNotMakeTheOthersDependOnIt`) |
 
 A trace of those 32 refusals shows that (2) is (1) and (3). A small share runs out by chance, and its gateway borrows whole shares for a moment. In 28 cases the lender's aggregator had
-died with such a loan or a partial one. In four, the survivors had pooled their three quarters of the quota, and those were empty.
+died with such a loan or a partial one. In four, the survivors had pooled their three quarters of the quota, and their bucket was empty.
 
 quota-partial-loans.md and quota-pause-backlog.md have earlier ones.
 

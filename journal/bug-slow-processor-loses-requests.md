@@ -15,4 +15,4 @@ not affected, because its CPU time falls behind.
 
 **Test:** `SlowReplicaTest.suddenlySlowProcessorsLoseNoRequest` is expected to fail.
 
-The larger loss on real processes, up to a third of one second's requests, had another cause: bug-hedges-overload-shared-processors.md.
+The larger loss on real processes, up to a third of one second's requests, is another bug: bug-hedges-overload-shared-processors.md.

@@ -113,26 +113,22 @@ class NoisyNetworkTest {
         assertThat(latencyNanos[latencyNanos.length / 2] / MILLISECOND).isLessThan(400);
     }
 
-    /** No worker fails. One message in 20 is {@code meanDelayNanos} late on average. */
-    private long countHedges(double meanDelayNanos) {
+    /** No worker fails, so every hedge is needless. One message in 20 is 20 ms late on average. */
+    @Test
+    @ExpectedFailure(journal = "bug-needless-hedges-miss-deadlines.md", message = "hedges without a failure")
+    void veryNoisyNetworkCausesFewHedges() {
         pool = new VirtualPool(4, true, 1);
-        pool.oneWayNanos = () ->
-                150_000 + (long) (pool.random.nextInt(20) == 0 ? meanDelayNanos * pool.random.nextExponential() : 0);
+        pool.oneWayNanos =
+                () -> 150_000 + (long) (pool.random.nextInt(20) == 0 ? 20e6 * pool.random.nextExponential() : 0);
         pool.addModel("model", Priority.CRITICAL, 180);
         for (int index = 0; index < 32; index++) {
             pool.addWorker(1).addReplica("model", 1, 0, () -> (pool.random.nextInt(100) < 15 ? 120 : 30) * MILLISECOND);
         }
-        VirtualTraffic _ = new VirtualTraffic(pool, "model", 650, 1, 0, 1, 2, 3);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 650, 1, 0, 1, 2, 3);
         pool.clock.advanceBy(61 * SECOND);
-        return pool.countAttempts("model", AttemptEvent.HEDGED);
-    }
 
-    /** A quiet network has hedges too, of attempts that wait behind a long request. The noise may add 5% of the requests. */
-    @Test
-    @ExpectedFailure(journal = "bug-needless-hedges-miss-deadlines.md", message = "hedges without a failure")
-    void veryNoisyNetworkCausesFewHedges() {
-        assertThat(countHedges(20e6) - countHedges(0))
+        assertThat(pool.countAttempts("model", AttemptEvent.HEDGED))
                 .as("hedges without a failure")
-                .isLessThan(61 * 650 / 20);
+                .isLessThan(traffic.requests.size() / 20);
     }
 }
