@@ -112,7 +112,6 @@ class ConnectionEdgesTest {
         gateway.close();
     }
 
-    /** Returns once the ports are closed. */
     private void startDrain() {
         stopped = CompletableFuture.runAsync(
                 proxied
@@ -122,17 +121,6 @@ class ConnectionEdgesTest {
                             gateway.frontend.close();
                         },
                 Thread::startVirtualThread);
-        TestCluster.waitUntil("a closed port", () -> stopped.isDone() || canBindServerPort());
-    }
-
-    private boolean canBindServerPort() {
-        try (Socket probe = new Socket()) {
-            probe.setReuseAddress(true);
-            probe.bind(tcpSocket.getRemoteSocketAddress());
-            return true;
-        } catch (IOException inUse) {
-            return false;
-        }
     }
 
     private void connect(int port) throws IOException {

@@ -8,15 +8,9 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,25 +29,41 @@ public final class ListenerDrain {
     /** Bounds the wait for a handshake that never ends. Unlike a timeout, it does not expire while the loop is stalled. */
     private static final int MAX_POLL_COUNT = 30;
 
-    /** In this order, because an IPv4 connection to a dual-stack port moves to the second table after its handshake. */
-    private static final List<Path> SOCKET_TABLES =
-            List.of(Path.of("/proc/self/net/tcp"), Path.of("/proc/self/net/tcp6"));
+    /** The fixed wait on a kernel that does not report its sockets. */
+    private static final long FALLBACK_DELAY_MILLIS = 50;
 
     private ListenerDrain() {}
 
     /** Blocks until {@code listeners}, which share one event loop, are closed. Must be called on another thread. */
     public static void closeListeners(List<Channel> listeners) {
         EventLoop loop = listeners.getFirst().eventLoop();
-        Pattern pendingRow = compilePendingRow(listeners);
-        loop.execute(() -> listeners.forEach(ListenerDrain::dropNewConnections));
-        int pollCount = 0;
-        do {
-            pollCount++;
-            // The loop accepts while it waits for this task. The growing delays add up to about a second.
-            loop.schedule(() -> {}, pollCount * POLL_PERIOD_MILLIS, TimeUnit.MILLISECONDS)
-                    .awaitUninterruptibly();
-        } while (pollCount < MAX_POLL_COUNT && SOCKET_TABLES.stream().anyMatch(table -> hasRow(table, pendingRow)));
-        loop.submit(() -> listeners.forEach(Channel::close)).awaitUninterruptibly();
+        Runnable dropTask = () -> listeners.forEach(ListenerDrain::dropNewConnections);
+        // Opened first, because linking a native call takes tens of milliseconds.
+        try (SocketDiagnostics diagnostics = new SocketDiagnostics()) {
+            loop.submit(dropTask).awaitUninterruptibly();
+            int pollCount = 0;
+            for (Channel listener : listeners) {
+                int port = ((InetSocketAddress) listener.localAddress()).getPort();
+                do {
+                    // The growing delays add up to about a second.
+                    acceptConnections(loop, ++pollCount * POLL_PERIOD_MILLIS);
+                } while (pollCount < MAX_POLL_COUNT && diagnostics.hasPendingConnection(port));
+                listener.close();
+            }
+        } catch (IOException e) {
+            LOG.info(
+                    "cannot list pending connections, so the ports close in {} ms: {}",
+                    FALLBACK_DELAY_MILLIS,
+                    e.getMessage());
+            loop.submit(dropTask).awaitUninterruptibly();
+            acceptConnections(loop, FALLBACK_DELAY_MILLIS);
+        }
+        listeners.forEach(listener -> listener.close().awaitUninterruptibly());
+    }
+
+    /** Blocks while {@code loop} accepts. */
+    private static void acceptConnections(EventLoop loop, long durationMillis) {
+        loop.schedule(() -> {}, durationMillis, TimeUnit.MILLISECONDS).awaitUninterruptibly();
     }
 
     private static void dropNewConnections(Channel listener) {
@@ -74,24 +84,6 @@ public final class ListenerDrain {
             channel.config().setOption(IPV6_MINHOPCOUNT, ttl);
         } catch (ChannelException e) {
             LOG.debug("cannot set the minimum TTL of {} to {}", channel, ttl, e);
-        }
-    }
-
-    /** Matches a socket of these ports that is ESTABLISHED, SYN_RECV or CLOSE_WAIT, and has no inode yet. */
-    private static Pattern compilePendingRow(List<Channel> listeners) {
-        String ports = listeners.stream()
-                .map(listener -> "%04X".formatted(((InetSocketAddress) listener.localAddress()).getPort()))
-                .collect(Collectors.joining("|"));
-        return Pattern.compile(" *\\d+: \\w+:(?:" + ports + ") \\S+ 0[138](?: +\\S+){5} +0 .*");
-    }
-
-    private static boolean hasRow(Path table, Pattern row) {
-        try (Stream<String> lines = Files.lines(table)) {
-            return lines.anyMatch(row.asMatchPredicate());
-        } catch (IOException | UncheckedIOException e) {
-            // A kernel without IPv6 has no second table.
-            LOG.debug("cannot read {}", table, e);
-            return false;
         }
     }
 }
