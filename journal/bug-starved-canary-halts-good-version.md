@@ -15,4 +15,7 @@ so a bad canary takes nothing from one. A canary still waits while reserves use 
 One timeout still made all earlier attempts count. Counting only errors once any attempt had got no slot was tried; a version whose blocked attempts hold its slots then never halted.
 So the leader now discounts them only while, by its estimate of the demand, other models leave the canary less than one slot.
 
-**Test:** `RolloutCapacityTest.canaryWithoutASlotWaitsForTheEndOfTheSurge`, `rolloutCompletesWhileEverySharedSlotIsBusy`, `oneTimeoutDoesNotHaltACanaryThatGetsNoSlot`.
+A model-run black-box test then halted an equal version at 80% of the slots, with 300 ms of a 440 ms deadline, more often than before the earlier repetitions. A preempted attempt
+had run for half of its deadline, and counted as a timeout. After a wait, it must now also have run for the proven version's service time. Such a rollout still failed 12 and 27 of 720 requests in two runs, against 38 before these changes.
+
+**Test:** `RolloutCapacityTest.canaryThatSharesItsSlotWithItsOwnModelDoesNotHalt`, `RolloutCapacityTest.canaryWithoutASlotWaitsForTheEndOfTheSurge`, `rolloutCompletesWhileEverySharedSlotIsBusy`, `oneTimeoutDoesNotHaltACanaryThatGetsNoSlot`.

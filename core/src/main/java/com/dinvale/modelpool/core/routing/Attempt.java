@@ -331,6 +331,9 @@ final class Attempt<P> {
     private boolean hasTimedOut(Refused refused, long nowNanos) {
         return (refused.getCause() == Refused.Cause.EXPIRED || nowNanos - stopNanos >= 0)
                 && 2 * refused.getRunNanos() >= stopNanos - sentNanos
+                // After a wait, less than the proven version's service time shows nothing.
+                && refused.getRunNanos()
+                        >= Math.min(model.serviceTime.getUpperBoundNanos(), (stopNanos - sentNanos) * 9 / 10)
                 && nowNanos - stopNanos < THRESHOLDS.minProbeTimeoutNanos() + model.getReplyTimeoutNanos();
     }
 

@@ -231,4 +231,21 @@ class RolloutCapacityTest {
         assertThat(pool.describeModel("model").rollout().phase()).isEqualTo("complete");
         assertThat(pool.loadCount).isEqualTo(4 + standbyCount);
     }
+
+    @Test
+    void canaryThatSharesItsSlotWithItsOwnModelDoesNotHalt() {
+        pool.addGateways(1);
+        pool.addWorkers(3, SimulatedPool.createSpec(3, 1024, 3));
+        pool.addModels(
+                pool.createModel("model", Priority.CRITICAL, 100, 300, 8, 3).setDeadlineNanos(440_000_000));
+        pool.waitUntilSettled();
+        pool.scheduler.scheduleRepeating(
+                1_000_000_000 / 24, () -> pool.gateways.getFirst().sendRequest("model", _ -> {}));
+        pool.advanceSeconds(8);
+
+        pool.startRollout("model", "model.1");
+        pool.advanceSeconds(60);
+
+        assertThat(pool.describeModel("model").rollout()).returns("complete", ModelView.RolloutState::phase);
+    }
 }
