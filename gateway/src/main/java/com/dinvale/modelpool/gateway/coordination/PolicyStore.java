@@ -19,6 +19,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -36,6 +37,7 @@ final class PolicyStore implements AutoCloseable {
     private static final long RETRY_SECONDS = 1;
 
     private final Path directory;
+    private final DirectorySync directorySync;
     private final Path policyFile;
     private final Path resumableFile;
     private final StoredPolicy initialPolicy;
@@ -49,9 +51,20 @@ final class PolicyStore implements AutoCloseable {
     // Confined to the writer.
     private @Nullable Future<?> retry;
     private boolean failing;
+    private boolean deletionUnsynced;
+
+    /** Makes a deletion durable. */
+    interface DirectorySync {
+        void syncDirectory(FileChannel directory) throws IOException;
+    }
 
     /** Throws if another process uses {@code directory}. Without a usable disk, the gateway still serves. */
     PolicyStore(Path directory) {
+        this(directory, channel -> channel.force(true));
+    }
+
+    PolicyStore(Path directory, DirectorySync directorySync) {
+        this.directorySync = directorySync;
         this.directory = directory;
         policyFile = directory.resolve("policy");
         resumableFile = directory.resolve("resumable");
@@ -111,11 +124,17 @@ final class PolicyStore implements AutoCloseable {
         writer.execute(() -> writeUntilStored(policy, resumable, onStored));
     }
 
+    /** Blocks until each earlier {@link #storePolicy} has made its first attempt. */
+    void awaitAttempts() {
+        CompletableFuture.runAsync(() -> {}, writer).join();
+    }
+
     private void writeUntilStored(Policy policy, boolean resumable, Runnable onStored) {
         if (retry != null) {
             retry.cancel(false);
         }
         failing = !tryWrite(policy, resumable);
+        deletionUnsynced &= failing;
         boolean confirmable = !failing || tryInvalidate();
         if (failing) {
             Runnable remaining = confirmable ? () -> {} : onStored;
@@ -163,11 +182,16 @@ final class PolicyStore implements AutoCloseable {
     private void deleteResumableFile(SecureDirectoryStream<Path> parent) throws IOException {
         try {
             parent.deleteFile(resumableFile.getFileName());
-        } catch (NoSuchFileException _) {
-            return;
+        } catch (NoSuchFileException e) {
+            // After a failed sync the file may still be on the disk, even if a later sync succeeds.
+            if (deletionUnsynced) {
+                throw e;
+            }
         }
         try (FileChannel channel = (FileChannel) parent.newByteChannel(Path.of("."), Set.of(StandardOpenOption.READ))) {
-            channel.force(true);
+            deletionUnsynced = true;
+            directorySync.syncDirectory(channel);
+            deletionUnsynced = false;
         }
     }
 

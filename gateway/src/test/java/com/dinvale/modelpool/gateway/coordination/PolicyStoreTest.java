@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +90,29 @@ class PolicyStoreTest {
         }
 
         assertThat(readPolicy(detached)).isEqualTo(new StoredPolicy(storageId, FIRST, false));
+    }
+
+    @Test
+    void nothingIsConfirmedAfterAFailedSyncUntilAWriteSucceeds() throws IOException {
+        storePolicy(directory, FIRST, true);
+        Path obstacle = Files.createDirectory(directory.resolve("partial.tmp"));
+        AtomicBoolean syncFails = new AtomicBoolean(true);
+        AtomicBoolean confirmed = new AtomicBoolean();
+        try (PolicyStore store = new PolicyStore(directory, _ -> {
+            if (syncFails.getAndSet(false)) {
+                throw new IOException("Input/output error");
+            }
+        })) {
+            store.storePolicy(SECOND, true, () -> confirmed.set(true));
+            store.storePolicy(SECOND, true, () -> confirmed.set(true));
+            store.awaitAttempts();
+            assertThat(confirmed).isFalse();
+
+            Files.delete(obstacle);
+            store.storePolicy(SECOND, true, () -> confirmed.set(true));
+            store.awaitAttempts();
+            assertThat(confirmed).isTrue();
+        }
     }
 
     @Test
