@@ -62,6 +62,7 @@ class RollbackTest {
 
             cluster.getProcesses().startNode("gateway-1", false);
             waitForRefusal(cluster, "gateway-1");
+            assertThat(cluster.runCommand("status").output()).contains("controller-0");
             for (String call : List.of(
                     "GET /v1/pool",
                     "GET /v1/keys",

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.cli.admin.AdminCommand;
 import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.client.admin.AdminReply;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -50,13 +51,18 @@ public final class StatusCommand extends AdminCommand {
         }
         JsonNode status = client.getJson("/v1/status?omit_replicas");
         int rowLimit = all ? PoolFile.MAX_MODELS : MAX_ROW_COUNT;
-        JsonNode reply = client.getJson("/v1/models?notable=" + rowLimit);
+        AdminReply modelsReply = client.sendRequest("GET", "/v1/models?notable=" + rowLimit, null);
+        if (modelsReply.status() == 503) {
+            // A leader with an unverified log shows its nodes, but no models.
+            System.out.println(formatSummary(status, "unknown"));
+        }
+        JsonNode reply = modelsReply.requireSuccess();
         JsonNode models = reply.path("models");
         int modelCount = reply.path("model_count").asInt(models.size());
         if (watch && Ansi.AUTO.enabled()) {
             System.out.print(CLEAR_SCREEN);
         }
-        System.out.println(formatSummary(status, modelCount));
+        System.out.println(formatSummary(status, String.valueOf(modelCount)));
         ArrayNode rows = JsonNodeFactory.instance.arrayNode();
         models.valueStream()
                 .limit(rowLimit)
@@ -112,7 +118,7 @@ public final class StatusCommand extends AdminCommand {
                 + (seconds.isNumber() ? ", about " + seconds.asLong() + " s" : "");
     }
 
-    private static String formatSummary(JsonNode status, int modelCount) {
+    private static String formatSummary(JsonNode status, String modelCount) {
         long revision = status.path("revision").asLong();
         List<JsonNode> live = status.path("workers")
                 .valueStream()
