@@ -25,6 +25,8 @@ probes would outvote the timely results in a median. The misses that I traced wi
 
 My first version counted only late executions. With a constant service time the first probe comes earlier, so a sudden batch was still hedged past its deadline.
 
+Later, with up to 7% of the CPU time withheld, the smaller copy alternated between the old and the final code. Over all six phases, the old missed 7.9 and 7.4%, and the new 3.0 and 5.2%.
+
 **Open:** The original test still misses its limit of 1%. These runs shared a machine with a load average of 35 to 73, whose host withheld up to 8% of the CPU time:
 
 | Build | Missed in the four phases with slow workers, % | In their first second, % | In their fourth second, % |
