@@ -19,4 +19,6 @@ Found by a model-run black-box test: MobileNetV2 took 20 ms instead of 7 to 9 wi
 
 None was kept: each gives up some of the memory limit's correctness for speed.
 
+Commit 40f50dce served tensors of up to 8 MiB from the heap until that had grown by the runtime's headroom of 64 MiB, which takes nothing from `memory`. In 6 of 25 processes, two tensors of 4 MB still never reused their pages in 20 requests, and a batch of 4 gained nothing, so it was undone. The allocator of 0.3.0 is no option: with 64 MiB and four slots, it failed 455 of 500 requests of varying width, and the current one none.
+
 **Test.** `ContainmentTest.largeTensorsReuseThePagesOfEarlierRequests` of the worker, expected to fail.

@@ -77,7 +77,7 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
                 loadingInProcess = false;
             }
             Set<Path> files = listFilesInUse();
-            pins.deactivatePins(Set.of());
+            pins.deactivatePins(Set.of(), /* keepsRecent= */ false);
             pins.unlockPins();
             for (Path file : files) {
                 pins.activatePin(file);
@@ -91,7 +91,7 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
         long deactivationNanos = System.nanoTime();
         while (runCheck(() -> watch.readEvents(this))) {
             if (System.nanoTime() - deactivationNanos > DEACTIVATION_PERIOD_MILLIS * 1_000_000L) {
-                runCheck(this::deactivateUnusedPins);
+                runCheck(() -> deactivateUnusedPins(/* keepsRecent= */ true));
                 deactivationNanos = System.nanoTime();
             }
             watch.waitForEvent(DEACTIVATION_PERIOD_MILLIS);
@@ -104,9 +104,9 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
         return files;
     }
 
-    private void deactivateUnusedPins() throws IOException {
+    private void deactivateUnusedPins(boolean keepsRecent) throws IOException {
         if (pins.getActivePinCount() > 0 && !loadingInProcess) {
-            pins.deactivatePins(listFilesInUse());
+            pins.deactivatePins(listFilesInUse(), keepsRecent);
             retainedPinCount = pins.getActivePinCount();
         }
     }
@@ -153,7 +153,7 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
     public void onOpened(Path file) throws IOException {
         pins.activatePin(file);
         if (pins.getActivePinCount() >= retainedPinCount + DEACTIVATION_PIN_COUNT) {
-            deactivateUnusedPins();
+            deactivateUnusedPins(/* keepsRecent= */ false);
         }
     }
 

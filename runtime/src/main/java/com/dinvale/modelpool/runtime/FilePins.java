@@ -44,6 +44,7 @@ final class FilePins {
         final long modifiedNanos;
         long changedNanos;
         boolean locked;
+        boolean recentlyOpened;
 
         Pin(FileMapping mapping, Path file, FileStatus status) {
             this.mapping = mapping;
@@ -140,7 +141,9 @@ final class FilePins {
 
     /** Records that {@code file} is in use. Throws if it has changed. */
     void activatePin(Path file) throws IOException {
-        if (activePins.containsKey(file)) {
+        Pin activePin = activePins.get(file);
+        if (activePin != null) {
+            activePin.recentlyOpened = true;
             return;
         }
         FileStatus status = FileStatus.readStatus(file);
@@ -153,6 +156,7 @@ final class FilePins {
             verifyEvictedPages(pin);
         }
         if (!pin.locked || writeDetection != WriteDetection.LEASE) {
+            pin.recentlyOpened = true;
             activePins.put(file, pin);
         }
     }
@@ -201,11 +205,13 @@ final class FilePins {
         }
     }
 
-    /** Deactivates all pins but those of {@code filesInUse}. */
-    void deactivatePins(Set<Path> filesInUse) throws IOException {
+    /** Deactivates all pins but those of {@code filesInUse}, and with {@code keepsRecent} those opened since the previous call. */
+    void deactivatePins(Set<Path> filesInUse, boolean keepsRecent) throws IOException {
         for (Iterator<Map.Entry<Path, Pin>> iterator = activePins.entrySet().iterator(); iterator.hasNext(); ) {
             Map.Entry<Path, Pin> entry = iterator.next();
-            if (!filesInUse.contains(entry.getKey())) {
+            boolean recent = keepsRecent && entry.getValue().recentlyOpened;
+            entry.getValue().recentlyOpened = false;
+            if (!recent && !filesInUse.contains(entry.getKey())) {
                 // A request that is still running may have read the file.
                 verifyPin(entry.getKey(), entry.getValue());
                 iterator.remove();

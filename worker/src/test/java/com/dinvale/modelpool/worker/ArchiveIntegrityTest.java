@@ -193,13 +193,30 @@ class ArchiveIntegrityTest extends ProgramFixture {
         assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.FETCH_FAILED);
     }
 
-    @Test
-    @EnabledIf("canMountImages")
-    void leasesDetectAMappedWriteOnTmpfs() throws IOException {
+    private Path mountTmpfs() throws IOException {
         Path mountPoint = Files.createDirectory(directory.resolve("disk"));
         assumeTrue(runScript("mount -t tmpfs -o size=32m tmpfs " + mountPoint), "mounting a tmpfs needs root");
         worker.close();
         worker = new WorkerFixture(mountPoint, 1);
+        return mountPoint;
+    }
+
+    @Test
+    @EnabledIf("canMountImages")
+    @ExpectedFailure(journal = "bug-copied-file-read-only.md", message = "write to the copy")
+    void programOfRootCanWriteToItsCopyOnTmpfs() throws IOException {
+        mountTmpfs();
+        loadProgram("");
+
+        assertThat(runCommand("cp data/weights $TMPDIR/copy; echo >>$TMPDIR/copy; printf $?"))
+                .as("exit status of the write to the copy")
+                .isEqualTo("0");
+    }
+
+    @Test
+    @EnabledIf("canMountImages")
+    void leasesDetectAMappedWriteOnTmpfs() throws IOException {
+        Path mountPoint = mountTmpfs();
         loadProgram("");
         assertThat(runCommand("cat <>data/weights || cat data/weights")).isEqualTo("approved");
 
