@@ -64,7 +64,8 @@ final class ProgramModel implements Model {
         binary = server.has("extensions")
                 && server.getAsJsonArray("extensions").contains(new JsonPrimitive("binary_tensor_data"));
         signature = InferenceMessages.parseSignature(getObject(modelPath));
-        readinessMonitor = new ReadinessMonitor(program, this::isReady);
+        readinessMonitor = new ReadinessMonitor(
+                program::isRunnable, this::isReady, () -> System.exit(ModelProtocol.UNREADY_STATUS));
     }
 
     private boolean isReady() {

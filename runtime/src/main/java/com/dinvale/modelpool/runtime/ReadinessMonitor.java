@@ -8,23 +8,25 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
- * Ends this process if its program fails a request and then stays unready, as after the loss of one of its processes. A
+ * Runs an action if a program fails a request and then stays unready, as after the loss of one of its processes. A
  * request that fails for its inputs leaves the program ready. Thread-safe.
  */
 final class ReadinessMonitor {
     private static final long POLL_NANOS = 100_000_000;
     private static final int MAX_UNREADY_COUNT = 30;
 
-    private final Program program;
+    private final BooleanSupplier runnableCheck;
+    private final Runnable unreadyAction;
     private final BooleanSupplier readinessCheck;
     private final Map<Thread, Long> startNanosByThread = new ConcurrentHashMap<>();
     private final AtomicBoolean polling = new AtomicBoolean();
 
-    /** The polls since the last request that has not failed. */
+    /** The polls since the last request that was long or has not failed. */
     private final AtomicInteger unreadyCount = new AtomicInteger();
 
-    ReadinessMonitor(Program program, BooleanSupplier readinessCheck) {
-        this.program = program;
+    ReadinessMonitor(BooleanSupplier runnableCheck, BooleanSupplier readinessCheck, Runnable unreadyAction) {
+        this.runnableCheck = runnableCheck;
+        this.unreadyAction = unreadyAction;
         this.readinessCheck = readinessCheck;
     }
 
@@ -52,8 +54,10 @@ final class ReadinessMonitor {
         try {
             for (unreadyCount.set(0); !readinessCheck.getAsBoolean(); LockSupport.parkNanos(POLL_NANOS)) {
                 // A stopped program cannot recover, and one with a long request may be unready because it is busy.
-                if (program.isRunnable() && unreadyCount.incrementAndGet() >= MAX_UNREADY_COUNT && !hasLongRequest()) {
-                    System.exit(ModelProtocol.UNREADY_STATUS);
+                if (hasLongRequest()) {
+                    unreadyCount.set(0);
+                } else if (runnableCheck.getAsBoolean() && unreadyCount.incrementAndGet() >= MAX_UNREADY_COUNT) {
+                    unreadyAction.run();
                 }
             }
         } finally {
