@@ -68,4 +68,10 @@ class SimulationTest {
         assertThat(Simulation.runSeed(3_010_674, PlantedBug.NONE, null).violation())
                 .isNull();
     }
+
+    @Test
+    void lateWorkerReportsAfterALeaderChangeEvictNoPinnedReplica() {
+        assertThat(Simulation.runSeed(6_123_775, PlantedBug.NONE, null).violation())
+                .isNull();
+    }
 }

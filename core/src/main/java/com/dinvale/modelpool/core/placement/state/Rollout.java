@@ -50,6 +50,7 @@ public final class Rollout {
      * @param loading pinned replicas of the new version are not ready yet
      * @param idle the model gets no requests
      * @param unloadable the version that should serve has no ready replica, and cannot get one
+     * @param reserveMissing no replica of the reserve is known to be ready, and a worker that does not report may have one
      * @param missingEvidence why the leader may not learn how the version handles the requests; empty if it does
      */
     record Observation(
@@ -58,6 +59,7 @@ public final class Rollout {
             boolean loading,
             boolean idle,
             boolean unloadable,
+            boolean reserveMissing,
             String missingEvidence) {}
 
     private final ReplicaVersion version;
@@ -207,14 +209,16 @@ public final class Rollout {
             return record;
         }
         RolloutRecord.Builder next = record.toBuilder();
+        boolean ready = replicas.soakNanos() >= 0;
         if (!held) {
+            // Removal is final: a replica of the version that is reported afterwards serves nothing and is evicted.
+            boolean retainsUnreported = replicas.reserveMissing() && !ready;
             next.clearOutgoing()
                     .addAllOutgoing(record.getOutgoingList().stream()
-                            .filter(loaded::contains)
+                            .filter(other -> retainsUnreported || loaded.contains(other))
                             .filter(other -> !other.equals(version) || holdsMostReplicas(replicas))
                             .toList());
         }
-        boolean ready = replicas.soakNanos() >= 0;
         boolean finished = ready && replaced && !replicas.loading();
         if (!held && !record.hasFallback()) {
             return ready ? recordProven(next, policy, finished ? Stage.COMPLETE : stage) : next.build();

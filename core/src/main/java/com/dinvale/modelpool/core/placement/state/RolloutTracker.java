@@ -256,14 +256,21 @@ public final class RolloutTracker {
             }
         }
         List<Replica> serving = state.selectReplicas(parent, Replica::isInService);
-        boolean unloadable = serving.stream().noneMatch(Replica::isReady)
-                && (parent.isFailingToLoad(nowNanos) || (serving.isEmpty() && lacksCapacity(parent)));
+        boolean unavailable = serving.stream().noneMatch(Replica::isReady);
+        // An outgoing version delays the trial until the fallback is ready, so it is not retained for an unloadable
+        // one.
+        boolean reserveMissing = unavailable
+                && parent.getReserveReplicas() > 0
+                && !(parent.getHistory().getRecord().hasFallback() && isFallbackUnloadable(parent));
+        boolean unloadable =
+                unavailable && (parent.isFailingToLoad(nowNanos) || (serving.isEmpty() && lacksCapacity(parent)));
         return new Rollout.Observation(
                 readyCounts,
                 soakNanos,
                 loading,
                 !model.getDemand().wasRequestedWithin(PlacementThresholds.ROLLOUT.maxSoakNanos(), nowNanos),
                 unloadable,
+                reserveMissing,
                 unreported
                         ? "a gateway does not report to the leader; see 'modelpool gateways'"
                         : describeMissingLink(model));
