@@ -1,6 +1,6 @@
 # A version left service while its workers did not report, and its pinned replica was evicted
 
-**Found by:** the simulator, in one seed of 60,000: `modelpool simulate --replay --first-seed 6123775`.
+**Found by:** the simulator, in one seed of 180,000: `modelpool simulate --replay --first-seed 6123775`.
 
 **How it showed:** A rollout superseded a version that was not yet recorded as proven, just after the leader was paused. The workers reached the new leader
 3.55 s or more into its term. The pool had no capacity for the new version, and the planner evicted the model's only pinned replica as `REPLACED`, against P6.
@@ -18,6 +18,6 @@ would have kept the new version from loading for ever.
 **Cost:** The temporary loss of a worker no longer unblocks a rollout that lacks capacity. The superseded version serves again when the worker returns, as it did before the loss.
 
 **Unchanged:** Once another version has a ready replica, a version without known replicas leaves service. A replica of it that returns later is unroutable, and in a
-full pool it is evicted before its replacement loads.
+full pool it is [evicted before its replacement loads](bug-rollout-completes-without-reports.md).
 
 **Tests:** `OutgoingVersionTest`, `SimulationTest.lateWorkerReportsAfterALeaderChangeEvictNoPinnedReplica`.

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.*;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,13 @@ class SimulationTest {
     @Test
     void lateWorkerReportsAfterALeaderChangeEvictNoPinnedReplica() {
         assertThat(Simulation.runSeed(6_123_775, PlantedBug.NONE, null).violation())
+                .isNull();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-rollout-completes-without-reports.md", message = "is evicted as REPLACED")
+    void rolloutThatCompletesDuringAPartitionEvictsNoPinnedReplicaEarly() {
+        assertThat(Simulation.runSeed(6_206_310, PlantedBug.NONE, null).violation())
                 .isNull();
     }
 }
