@@ -115,6 +115,27 @@ class QuotaContinuityTest {
     }
 
     @Test
+    void aggregatorKeepsNoSurplusWhileItsLendersRefillUnderThePreviousQuota() {
+        startPool(1000, 600);
+        sendRequests(world.gateways.subList(0, 1), 1000, 2);
+        List<GatewayNode> lenders = world.gateways.subList(1, 3);
+        IntConsumer changeBlocks = change -> world.nodes.stream()
+                .filter(node -> !lenders.contains(node))
+                .forEach(node -> lenders.forEach(lender -> {
+                    world.network.changeBlock(lender, node, change);
+                    world.network.changeBlock(node, lender, change);
+                }));
+        changeBlocks.accept(1);
+        applyQuota(1, 600);
+        // A lower rate applies from a bucket's last update, so the lenders keep their refill only after a request.
+        assertThat(sendRequests(lenders, 2, 1)).isEqualTo(2);
+        changeBlocks.accept(-1);
+        world.time.advanceBy(2 * SECOND);
+
+        assertThat(sendRequests(world.gateways, 2000, 5)).isBetween(550, 610);
+    }
+
+    @Test
     @ExpectedFailure(journal = "bug-gateway-absence-discards-burst.md", message = "admissions after the crash")
     void crashedGatewayKeepsItsPartOfAnUnspentBurst() {
         startPool(1, 600);

@@ -412,9 +412,22 @@ public final class GatewayCoordinator {
         }
     }
 
+    private long computeMinServingRevision() {
+        long minRevision = getPolicy().getRevision();
+        for (GatewayMember member :
+                RevocationFence.listUnfencedMembers(getPolicy().getPolicy(), fencedRevision)) {
+            if (!member.getId().equals(self.getId())) {
+                Peer peer = peers.get(member.getId());
+                minRevision = Math.min(minRevision, peer == null ? 0 : peer.latest.getAppliedRevision());
+            }
+        }
+        return Math.max(minRevision, fencedRevision);
+    }
+
     private void onTick() {
         long nowNanos = clock.getNanos();
         quotas.onTick();
+        quotas.setMinServingRevision(computeMinServingRevision());
         if (policy.isResumable() && nowNanos - startNanos > THRESHOLDS.resumeNanos()) {
             lease.tryResume();
         }

@@ -64,7 +64,7 @@ final class ModelQuota {
     }
 
     void discardSurplus() {
-        share.surplus.discardTokens();
+        share.resetSurplus();
     }
 
     private boolean exceedsBacklogLimit(long nowNanos) {

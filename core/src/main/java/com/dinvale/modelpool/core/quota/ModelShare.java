@@ -11,7 +11,7 @@ import com.dinvale.modelpool.api.proto.TokenHandover;
 final class ModelShare {
     final TokenBucket bucket = new TokenBucket();
     final DemandMeter localDemand = new DemandMeter();
-    final SurplusTokens surplus = new SurplusTokens();
+    private final SurplusTokens surplus = new SurplusTokens();
     private final PeerGroup peers;
     private ModelPolicy policy;
     private double lentFraction;
@@ -20,9 +20,13 @@ final class ModelShare {
     /** Tokens that were granted to peers and are not known to be spent. They count against the bucket's capacity. */
     private int escrowCount;
 
+    /** The quota is known to be the same in every revision from this one to the applied one. */
+    private long quotaRevision;
+
     ModelShare(PeerGroup peers, ModelPolicy policy, long nowNanos) {
         this.peers = peers;
         this.policy = policy;
+        quotaRevision = peers.policyRevision;
         setPolicy(policy, nowNanos);
     }
 
@@ -75,7 +79,7 @@ final class ModelShare {
         policy = newPolicy;
         localDemand.setPolicy(policy);
         if (quotaChanged) {
-            surplus.discardTokens();
+            resetSurplus();
             resizeBucket(nowNanos);
             double maxDebt = Math.max(getBurst(), policy.getQuotaRate());
             bucket.addTokens(Math.max(0, -maxDebt - bucket.getTokens(nowNanos)), nowNanos);
@@ -102,9 +106,21 @@ final class ModelShare {
     void updateLimits(long nowNanos) {
         double previousTokens = bucket.peekTokens(peers.validatedNanos);
         resizeBucket(nowNanos);
-        double rate = policy.getQuotaRate();
-        surplus.addTokens(Math.max(0, previousTokens - bucket.getTokens(nowNanos)), rate, peers.validatedNanos);
+        addSurplus(Math.max(0, previousTokens - bucket.getTokens(nowNanos)), peers.validatedNanos);
         useSurplus(nowNanos);
+    }
+
+    /** Discards the surplus, and keeps none until no gateway serves below the applied revision. */
+    void resetSurplus() {
+        surplus.discardTokens();
+        quotaRevision = peers.policyRevision;
+    }
+
+    /** Drops the tokens while a peer may fill their capacity under an earlier quota, faster than the surplus decreases. */
+    private void addSurplus(double tokens, long sinceNanos) {
+        if (peers.minServingRevision >= quotaRevision) {
+            surplus.addTokens(tokens, policy.getQuotaRate(), sinceNanos);
+        }
     }
 
     void useSurplus(long nowNanos) {
@@ -116,7 +132,7 @@ final class ModelShare {
         double tokens = Math.max(0, bucket.getTokens(nowNanos));
         if (isWorthHandover(tokens)) {
             bucket.addTokens(-tokens, nowNanos);
-            surplus.addTokens(tokens, policy.getQuotaRate(), nowNanos);
+            addSurplus(tokens, nowNanos);
         }
         handOverSurplus(peer, nowNanos);
     }
@@ -141,15 +157,14 @@ final class ModelShare {
     void acceptTokens(TokenHandover handover, long sinceNanos, long nowNanos) {
         if (handover.getRevision() == peers.policyRevision) {
             double rate = policy.getQuotaRate();
-            surplus.addTokens(
-                    SurplusTokens.computeRemainder(handover.getTokens(), rate, nowNanos - sinceNanos), rate, nowNanos);
+            addSurplus(SurplusTokens.computeRemainder(handover.getTokens(), rate, nowNanos - sinceNanos), nowNanos);
             useSurplus(nowNanos);
         }
     }
 
     /** Adds the tokens that come with a loan. The surplus may have filled their capacity, and then takes them. */
     void addLoanTokens(double tokens, long nowNanos) {
-        surplus.addTokens(Math.max(0, tokens - bucket.getDeficit(nowNanos)), policy.getQuotaRate(), nowNanos);
+        addSurplus(Math.max(0, tokens - bucket.getDeficit(nowNanos)), nowNanos);
         bucket.addTokens(tokens, nowNanos);
     }
 

@@ -25,6 +25,10 @@ final class PeerGroup {
     long validatedNanos;
 
     long policyRevision;
+
+    /** Every gateway has applied this revision, or has lost its lease. */
+    long minServingRevision;
+
     boolean canLend;
     boolean canAggregate;
     long maxRoundTripNanos;

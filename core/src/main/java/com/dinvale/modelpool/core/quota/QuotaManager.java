@@ -187,6 +187,11 @@ public final class QuotaManager {
         }
     }
 
+    /** Every gateway has applied {@code revision}, or has lost its lease. */
+    public void setMinServingRevision(long revision) {
+        peers.minServingRevision = revision;
+    }
+
     public void onFencedRevision(long revision) {
         fencedRevision = revision;
         if (shares.updateTargets(policy, fencedRevision, clock.getNanos())) {
