@@ -5,6 +5,7 @@ What was run for each, and what remains. The new runs had three CPUs of a shared
 ## The tests on two cores
 
 `bin/test` at 758b3c5, as root with the tools of `.ci/run`: in 68 minutes, none of the 2,427 tests before `BenchTest` and `HostTest` failed.
+`HostTest` passed too. `BenchTest`'s `smoke` scenario **failed**, while another build shared its two CPUs; it was not repeated on idle ones.
 All 41 skipped tests were expected failures, so no assumption skipped one. Without root, real partitions and full disks stay untested.
 
 At 076773d, the 39 test classes that had changed since, except system tests, passed on one CPU.
