@@ -59,3 +59,21 @@ Most of the added memory is in the model processes. Only seed 23 ran without sto
 
 Every receipt was in time on both commits. The first two runs of 674dece lost 6 to 9 cores to the host as the surge began, so they do not
 separate the code from the host.
+
+## 400 workers at 258f8b6
+
+The same method, with seeds 41, 42 and 43, and at most 0.02 stolen cores.
+
+| | fb3a3fd | 258f8b6 |
+|---|---|---|
+| Violated promises | None | None |
+| Goals met, of 6 | 6, 6, 6 | 6, 6, **5** |
+| Receipt p99, ms | 35.5, 35.7, 35.2 | 35.8, 36.1, 36.1 |
+| Its worst second, ms (goal: 70) | 53, 53, 41 | 61, 57, **70.6** in second 0 |
+| Small models' worst second, median, ms | 75 | 156 |
+| Invoices at 90% after, s | 7, 7, 7 | 8, 8, 8 |
+| Invoices refused within their quota | 18,880, 19,485, 19,224 | 23,065, 22,478, 21,668 |
+| Gateway CPU time per attempt, µs | 198, 199, 195 | 210, 210, 204 |
+| Peak PSS, GiB | 34.7, 34.7, 34.6 | 38.0, 38.3, 38.0 |
+
+Every receipt was in time on both commits. Which fix slows the invoices' ramp and the small models' worst second was not traced.
