@@ -72,7 +72,7 @@ public final class ClusterOptions {
 
     private static void checkUrlHost(Address controller) {
         String message = "--controllers has '" + controller
-                + "'; expected an IP address, or a host name of letters, digits, '-' and '.'";
+                + "', whose host is not a DNS name (letters, digits, '-' and '.') or an IP address";
         try {
             if (new URI("http://" + controller).getPort() != controller.port()) {
                 throw new InvalidInputException(message);

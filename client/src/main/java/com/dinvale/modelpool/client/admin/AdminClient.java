@@ -1,12 +1,10 @@
 package com.dinvale.modelpool.client.admin;
 
 import com.dinvale.modelpool.api.Address;
-import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.TrustedAuthorities;
 import java.io.IOException;
 import java.net.URI;
-import java.net.URISyntaxException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -34,7 +32,6 @@ public final class AdminClient implements AutoCloseable {
 
     /** {@code controllers} are HTTP addresses. With an {@code authorityFile}, the client uses TLS. */
     public AdminClient(List<Address> controllers, String token, @Nullable Path authorityFile) {
-        controllers.forEach(AdminClient::checkHost);
         this.controllers = List.copyOf(controllers);
         this.token = token;
         scheme = authorityFile == null ? "http://" : "https://";
@@ -48,15 +45,6 @@ public final class AdminClient implements AutoCloseable {
                                 ? TrustedAuthorities.createClientContext(List.of())
                                 : TrustedAuthorities.createClientContext(authorityFile))
                 .build();
-    }
-
-    private static void checkHost(Address controller) {
-        try {
-            URI _ = new URI("http://" + controller).parseServerAuthority();
-        } catch (URISyntaxException e) {
-            throw new InvalidInputException(
-                    "controller host '" + controller.host() + "' is not a DNS name or an IP address", e);
-        }
     }
 
     /** Returns the body of a successful GET, or throws. */
