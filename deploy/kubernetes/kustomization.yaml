@@ -3,4 +3,4 @@ kind: Kustomization
 namespace: modelpool
 resources: [store.yaml, controller.yaml, gateway.yaml, worker.yaml]
 images:
-  - {name: modelpool, newName: registry.example.com/modelpool, newTag: 0.3.0}
+  - {name: modelpool, newName: registry.example.com/modelpool, newTag: 0.4.0}
