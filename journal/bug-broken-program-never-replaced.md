@@ -8,6 +8,6 @@ Found by a model-run black-box test of data paths: after one SIGKILL of a server
 
 A program that fails every request and still reports itself ready is kept, because it looks like one that gets only bad inputs.
 
-The first version also counted the polls during a long request. A model-run test of the fix found that a healthy program, which answered 503 while busy, was killed as that request ended, in 6 of 6 rounds. The 3 s now begin after it.
+The first version also counted the polls during a long request. A model-run test of the fix found that a healthy program, which answered 503 while busy, was killed as that request ended, in 6 of 6 rounds. The 3 s now begin after it. They [no longer apply](bug-dependency-outage-replaces-replicas.md) to a program that has all its processes and still listens.
 
 **Tests.** `ProgramLifecycleTest.programWhoseServerHasDiedIsReplaced`, `ReadinessMonitorTest`.

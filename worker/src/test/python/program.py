@@ -22,7 +22,8 @@ class Handler(BaseHTTPRequestHandler):
         self.close_connection = True
 
     def do_GET(self):
-        self.send_json(200, {"extensions": [], "inputs": TENSORS, "outputs": TENSORS})
+        status = 503 if os.path.exists(os.path.expanduser("~/unready")) else 200
+        self.send_json(status, {"extensions": [], "inputs": TENSORS, "outputs": TENSORS})
 
     def do_POST(self):
         inputs = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["inputs"]

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,12 @@ final class Program {
     private @Nullable BackgroundCpuBudget cpuBudget;
 
     private boolean cpuBudgetExhausted;
+
+    /** The processes that had not exited at the last tick. */
+    private volatile long processCount;
+
+    /** The fewest processes with which the program has become ready or given a result. */
+    private final AtomicLong requiredProcessCount = new AtomicLong();
 
     /** Must be called on the main thread, because the program dies with the thread that starts it. */
     Program(
@@ -183,6 +190,7 @@ final class Program {
             }
             List<Integer> pids = listProcesses();
             pids.stream().filter(child -> child != process.pid()).forEach(Linux::reapChild);
+            processCount = countLiveProcesses(pids);
             // The first sum counts pages that forked processes share more than once. The second is slow to read.
             if (sumBytes(pids, "status", "RssAnon", "RssShmem") > limitBytes + allowanceBytes
                     && sumBytes(pids, "smaps_rollup", "Pss_Anon", "Pss_Shmem") > limitBytes + allowanceBytes) {
@@ -226,6 +234,26 @@ final class Program {
                         .mapToLong(field -> ProcessTree.parseBytes(text, field))
                         .sum())
                 .sum();
+    }
+
+    private static long countLiveProcesses(List<Integer> pids) {
+        return pids.stream()
+                .map(child -> ProcessTree.readFile(child, "status"))
+                .filter(status -> !status.isEmpty() && !status.contains("\nState:\tZ"))
+                .count();
+    }
+
+    void recordLoad() {
+        processCount = countLiveProcesses(listProcesses());
+        requiredProcessCount.set(processCount);
+    }
+
+    void recordResult() {
+        requiredProcessCount.accumulateAndGet(processCount, Math::min);
+    }
+
+    boolean hasLostProcess() {
+        return processCount < requiredProcessCount.get();
     }
 
     synchronized boolean isRunnable() {

@@ -40,6 +40,7 @@ final class ProgramModel implements Model {
 
     /** Returns once the program is ready. The worker bounds that time. */
     ProgramModel(UnpackedArchive archive, LoadRequest request) throws IOException {
+        long startNanos = System.nanoTime();
         Path manifestFile = archive.findFile(ProgramManifest.FILE_NAME);
         ProgramManifest manifest = ProgramManifest.readManifest(manifestFile);
         // A socket's path is limited to 107 bytes, which a data directory may exceed. Landlock lets the program
@@ -64,8 +65,21 @@ final class ProgramModel implements Model {
         binary = server.has("extensions")
                 && server.getAsJsonArray("extensions").contains(new JsonPrimitive("binary_tensor_data"));
         signature = InferenceMessages.parseSignature(getObject(modelPath));
+        program.recordLoad();
         readinessMonitor = new ReadinessMonitor(
-                program::isRunnable, this::isReady, () -> System.exit(ModelProtocol.UNREADY_STATUS));
+                program::isRunnable,
+                this::isReady,
+                () -> program.hasLostProcess() || !isListening(),
+                ReadinessMonitor.selectUnreadyTimeoutNanos(System.nanoTime() - startNanos),
+                () -> System.exit(ModelProtocol.UNREADY_STATUS));
+    }
+
+    private boolean isListening() {
+        try (HttpConnection _ = new HttpConnection(socket)) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private boolean isReady() {
@@ -130,6 +144,9 @@ final class ProgramModel implements Model {
                 program.removeRequest(control.getThreadId(), inputBytes);
             }
             readinessMonitor.recordOutcome(response.status() >= 500);
+            if (response.status() == 200) {
+                program.recordResult();
+            }
             sink.writeOutputs(decodeOutputs(response, arena));
         } catch (IOException e) {
             control.throwIfCancelled();

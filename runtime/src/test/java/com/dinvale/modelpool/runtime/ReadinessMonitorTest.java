@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.runtime;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.Phaser;
@@ -14,8 +15,12 @@ class ReadinessMonitorTest {
     @Test
     void timeoutBeginsAfterALongRequest() {
         AtomicBoolean ended = new AtomicBoolean();
-        ReadinessMonitor monitor =
-                new ReadinessMonitor(() -> true, () -> phaser.arriveAndAwaitAdvance() < 0, () -> ended.set(true));
+        ReadinessMonitor monitor = new ReadinessMonitor(
+                () -> true,
+                () -> phaser.arriveAndAwaitAdvance() < 0,
+                () -> true,
+                Long.MAX_VALUE,
+                () -> ended.set(true));
         try {
             monitor.beginRequest();
             monitor.recordOutcome(true);
@@ -30,6 +35,35 @@ class ReadinessMonitorTest {
         } finally {
             phaser.forceTermination();
         }
+    }
+
+    @Test
+    void programThatIsNotBrokenGetsTheUnreadyTimeout() {
+        AtomicBoolean ended = new AtomicBoolean();
+        ReadinessMonitor monitor = new ReadinessMonitor(
+                () -> true,
+                () -> phaser.arriveAndAwaitAdvance() < 0,
+                () -> false,
+                SECONDS.toNanos(4),
+                () -> ended.set(true));
+        try {
+            monitor.recordOutcome(true);
+
+            answerPolls(39);
+            assertThat(ended).isFalse();
+
+            answerPolls(2);
+            assertThat(ended).isTrue();
+        } finally {
+            phaser.forceTermination();
+        }
+    }
+
+    @Test
+    void unreadyTimeoutGrowsWithTheLoadTime() {
+        assertThat(ReadinessMonitor.selectUnreadyTimeoutNanos(0)).isBetween(SECONDS.toNanos(60), SECONDS.toNanos(120));
+        assertThat(ReadinessMonitor.selectUnreadyTimeoutNanos(SECONDS.toNanos(30)))
+                .isBetween(SECONDS.toNanos(300), SECONDS.toNanos(600));
     }
 
     private void answerPolls(int pollCount) {

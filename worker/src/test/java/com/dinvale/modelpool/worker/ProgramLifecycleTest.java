@@ -182,6 +182,35 @@ class ProgramLifecycleTest extends ProgramFixture {
         assertThat(worker.waitForFailure().getMessage()).contains("no longer ready");
     }
 
+    @Test
+    void unreadyProgramWhoseChildHasDiedIsReplaced() throws IOException {
+        worker.loadModel(createModel(
+                "modelpool.json",
+                "{\"protocol_version\": 1, \"command\": [\"sh\", \"start.sh\"]}",
+                "start.sh",
+                "sleep 1000 & export CHILD_PID=$!; exec python3 program.py",
+                "program.py",
+                Path.of("src/test/python/program.py")));
+
+        assertThat(sendCommand("kill -KILL $CHILD_PID; touch ~/unready; exit 1")
+                        .join()
+                        .outputs())
+                .isEmpty();
+
+        assertThat(worker.waitForFailure().getMessage()).contains("no longer ready");
+    }
+
+    @Test
+    void programOutlastsAnOutageOfItsDependency() throws IOException, InterruptedException {
+        loadProgram("");
+        String pid = runCommand("printf $PPID");
+
+        assertThat(sendCommand("touch ~/unready; exit 1").join().outputs()).isEmpty();
+        Thread.sleep(5000);
+
+        assertThat(runCommand("rm ~/unready; printf $PPID")).isEqualTo(pid);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"cp", "cp -a"})
     @EnabledIfSystemProperty(named = "user.name", matches = "root")
