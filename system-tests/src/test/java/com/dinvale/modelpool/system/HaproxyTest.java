@@ -1,11 +1,13 @@
 package com.dinvale.modelpool.system;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shipped HAProxy configuration, without TLS and health checks, in front of a socket that stands for a failing gateway. */
@@ -75,7 +78,7 @@ class HaproxyTest {
         Files.writeString(
                 directory.resolve("haproxy.cfg"),
                 scaled.replaceAll("bind :(800[01]).*", "bind unix@" + directory + "/$1 proto h2")
-                        .replace("listen rest\n", "listen rest\n    bind 127.0.0.1:" + http1Port + "\n")
+                        .replaceFirst("listen rest\\b.*\n", "$0    bind 127.0.0.1:" + http1Port + "\n")
                         .replaceAll("g\\d:8000.*", address + " no-ssl no-check pool-purge-delay 10m")
                         .replaceAll("g\\d:8001.*", address + " no-ssl no-check proto h2")
                         .replace("127.0.0.1:18000", "127.0.0.1:" + reservePort())
@@ -111,6 +114,11 @@ class HaproxyTest {
 
     /** Returns the headers and the body of the reply. */
     private String sendRequest(String socketName, String contentType) {
+        return sendRequest(socketName, contentType, "", BODY);
+    }
+
+    /** An empty {@code grpcTimeout} omits that header. */
+    private String sendRequest(String socketName, String contentType, String grpcTimeout, String body) {
         return CommandResult.runCommand(List.of(
                         "curl",
                         "--silent",
@@ -124,8 +132,10 @@ class HaproxyTest {
                         directory.resolve(socketName).toString(),
                         "--header",
                         "content-type: " + contentType,
+                        "--header",
+                        "grpc-timeout:" + grpcTimeout,
                         "--data",
-                        BODY,
+                        body,
                         "http://localhost/v2/models/model/infer"))
                 .output();
     }
@@ -136,7 +146,7 @@ class HaproxyTest {
         var reply = CompletableFuture.supplyAsync(
                 () -> sendRequest("8000", "application/json"), Thread::startVirtualThread);
         try (Socket connection = gateway.accept()) {
-            connection.getInputStream().skipNBytes(BODY.length());
+            readRequest(connection);
         }
         gateway.close();
         assertThat(reply.join()).startsWith("HTTP/2 504").contains("modelpool-outcome: fallback", "\"DEADLINE: ");
@@ -207,9 +217,76 @@ class HaproxyTest {
         var reply = CompletableFuture.supplyAsync(
                 () -> sendRequest("8001", "application/grpc"), Thread::startVirtualThread);
         try (Socket connection = gateway.accept()) {
-            connection.getOutputStream().write(new byte[] {0, 0, 0, Http2FrameTypes.SETTINGS, 0, 0, 0, 0, 0});
+            sendSettings(connection);
             assertThat(reply.join()).startsWith("HTTP/2 200").contains("modelpool-outcome: fallback", "grpc-status: 4");
         }
+    }
+
+    private static void sendSettings(Socket connection) throws IOException {
+        connection.getOutputStream().write(new byte[] {0, 0, 0, Http2FrameTypes.SETTINGS, 0, 0, 0, 0, 0});
+    }
+
+    @ParameterizedTest(name = "grpc-timeout {0}, timeout server {1}")
+    @CsvSource({"1S, 10m", "200m, 10m", "200000u, 10m", "99999999n, 10m", "99999999H, 500ms", "-1S, 500ms"})
+    void restRequestAtAPausedGatewayGetsAFallbackAtTheShorterTimeout(String grpcTimeout, String serverTimeout)
+            throws IOException {
+        startHaproxy(serverTimeout);
+        assertThat(sendRequest("8000", "application/json", grpcTimeout, BODY))
+                .startsWith("HTTP/2 504")
+                .contains("modelpool-outcome: fallback");
+    }
+
+    @Test
+    void grpcCallAtAPausedGatewayGetsAFallbackAtItsTimeout() throws IOException {
+        startHaproxy("10m");
+        var reply = CompletableFuture.supplyAsync(
+                () -> sendRequest("8001", "application/grpc", "200m", BODY), Thread::startVirtualThread);
+        try (Socket connection = gateway.accept()) {
+            sendSettings(connection);
+            assertThat(reply.join()).startsWith("HTTP/2 200").contains("modelpool-outcome: fallback", "grpc-status: 4");
+        }
+    }
+
+    @ParameterizedTest(name = "grpc-timeout {0}")
+    @ValueSource(strings = {"", "1H", "1M", "60S", "60000m", "60000000u", "99999999H", "1.5S"})
+    void resultWithinTheTimeoutIsNotCutOff(String grpcTimeout) throws IOException, InterruptedException {
+        startHaproxy("2h");
+        var reply = CompletableFuture.supplyAsync(
+                () -> sendRequest("8000", "application/json", grpcTimeout, BODY), Thread::startVirtualThread);
+        try (Socket connection = gateway.accept()) {
+            Thread.sleep(300);
+            answerRequest(connection, 200);
+            assertThat(reply.join()).startsWith("HTTP/2 200");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-no-reply-from-dead-process.md", message = "the fallback for a timeout of 1 ms")
+    void restRequestAtAPausedGatewayGetsAFallbackAtItsTimeoutParameter() throws IOException {
+        startHaproxy("10m");
+        String body = "{\"parameters\":{\"timeout\":1000},\"inputs\":[]}";
+        var reply = CompletableFuture.supplyAsync(
+                () -> sendRequest("8000", "application/json", "", body), Thread::startVirtualThread);
+        try (Socket connection = gateway.accept()) {
+            readThrough(connection, body);
+            assertThat(reply.completeOnTimeout("", 3, SECONDS).join())
+                    .as("the fallback for a timeout of 1 ms")
+                    .contains("modelpool-outcome: fallback");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-no-reply-from-dead-process.md", message = "the reply to the gRPC call")
+    void grpcCallAtAKilledGatewayGetsAFallback() throws IOException {
+        startHaproxy("10m");
+        var reply = CompletableFuture.supplyAsync(
+                () -> sendRequest("8001", "application/grpc"), Thread::startVirtualThread);
+        try (Socket connection = gateway.accept()) {
+            sendSettings(connection);
+            readRequest(connection);
+        }
+        gateway.close();
+        assertThat(reply.join()).as("the reply to the gRPC call").contains("modelpool-outcome: fallback");
     }
 
     private Socket connectClient() {
