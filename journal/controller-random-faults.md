@@ -31,8 +31,9 @@ I had assumed that random saved disks would reach the last fault. They rarely do
 | e2179a2 | 2 | 61 minutes, 40 cycles | No violation: 35,482 acknowledged writes, 110,505 reads, 177 revoked digests, 632 revoked tokens, 197,921 results, 146 saved and 38 empty disks, 40 forced epochs |
 | 9f6b1db | 3 | 14 minutes, stopped to free the machine | No violation: 5,385 acknowledged writes in 6 cycles |
 | 1688250 | 4 | 63 minutes, 14 cycles of all ten faults, on 4 shared cores | No violation: 23,928 acknowledged writes, 70,067 reads, 119 revoked digests, 617 revoked tokens, 174,251 results |
+| 538bdc4 | 303 | 63 minutes | No violation: 21,889 writes |
 
-The last hour predates `StopReports`. Another run ended after 8 minutes through the harness, which copied a data directory that did not exist yet.
+The hour at 1688250 predates `StopReports`. Another run ended after 8 minutes through the harness, which copied a data directory that did not exist yet.
 
 At a load average of 120, one forced restore was refused although all three members ran, and succeeded when repeated. A status poll that exceeded its 1 s would explain it; I did not confirm that. Polls are now repeated (`bug-failed-restore-effects.md`), and none of the 14 forced epochs at 1688250 was refused.
 

@@ -46,7 +46,13 @@ public final class PolicyLineage {
 
     /** Raises {@code policy} to {@code revision}, without including the revisions in between. */
     public static Policy.Builder skipToRevision(Policy.Builder policy, long revision) {
-        return extendLineage(policy.setRevision(policy.getRevision() + 1), SKIPPED_SEGMENT_ID, false)
+        return skipRevisionsAfter(policy, policy.getRevision()).setRevision(revision);
+    }
+
+    /** Records that no revision between {@code baseRevision} and the next segment is an ancestor of {@code policy}. */
+    public static Policy.Builder skipRevisionsAfter(Policy.Builder policy, long baseRevision) {
+        long revision = policy.getRevision();
+        return extendLineage(policy.setRevision(baseRevision + 1), SKIPPED_SEGMENT_ID, false)
                 .setRevision(revision);
     }
 
@@ -61,21 +67,33 @@ public final class PolicyLineage {
      * by a forced restore among them.
      */
     public static boolean includesVersion(Policy policy, PolicyVersion version) {
+        return version.getRevision() <= policy.getRevision()
+                && (!version.hasSegmentId() || hasAncestor(policy, version) || hasRestoreAfter(policy, version));
+    }
+
+    /** Returns whether {@code version} is {@code policy} or one of its predecessors, so that none of its changes is lost. */
+    public static boolean hasAncestor(Policy policy, PolicyVersion version) {
         if (version.getRevision() > policy.getRevision()) {
             return false;
         }
-        if (!version.hasSegmentId()) {
-            return true;
-        }
         for (LineageSegment segment : policy.getLineageList().reversed()) {
             if (segment.getFirstRevision() <= version.getRevision()) {
-                return segment.getId() == version.getSegmentId();
-            }
-            if (segment.getForced()) {
-                return true;
+                return version.hasSegmentId()
+                        ? segment.getId() == version.getSegmentId()
+                        : segment.getId() != SKIPPED_SEGMENT_ID;
             }
         }
-        return policy.getLineageCount() == MAX_SEGMENTS;
+        return !version.hasSegmentId() || policy.getLineageCount() == MAX_SEGMENTS;
+    }
+
+    /** Returns whether a forced restore in the history of {@code policy} has superseded {@code version} without its changes. */
+    public static boolean hasDroppedVersion(Policy policy, PolicyVersion version) {
+        return !hasAncestor(policy, version) && hasRestoreAfter(policy, version);
+    }
+
+    private static boolean hasRestoreAfter(Policy policy, PolicyVersion version) {
+        return policy.getLineageList().stream()
+                .anyMatch(segment -> segment.getForced() && segment.getFirstRevision() > version.getRevision());
     }
 
     /** Returns the version that {@code policy} had at the earlier {@code revision}. */

@@ -98,7 +98,8 @@ public final class ControllerNode implements RunningNode {
                 });
         LeaderForwarder forwarder = new LeaderForwarder(id, supervisor, network, leaderEndpoint);
         RouteTable localRoutes = memberRoutes.createLocalRoutes();
-        new RestoreRoute(epochs, policyCollector::collectPolicies, artifacts, forwarder).registerRoute(localRoutes);
+        new RestoreRoute(epochs, () -> loop.callAndWait(policyCollector::collectPolicies), artifacts, forwarder)
+                .registerRoute(localRoutes);
         AdminServer adminServer = new AdminServer(
                 rootToken, endpoints, localRoutes, forwarder, supervisor, adminExecutor, metrics::recordAdminCall);
         PeerRequestHandler peerHandler = new PeerRequestHandler(supervisor);

@@ -9,75 +9,62 @@ import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
-import com.dinvale.modelpool.transport.NodeLoop;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Polls the gateways that search for a leader, for a forced restore. Confined to the event loop. */
+/** Polls the gateways and workers that search for a leader, for a forced restore. Confined to the event loop. */
 final class PolicyCollector {
 
-    private final NodeLoop loop;
+    private final Scheduler scheduler;
     private final List<Policy> policies = new ArrayList<>();
-    private final Map<String, GatewayPoll.Answer> answersByGateway = new HashMap<>();
+    private final Set<GatewayPoll.Answer> answers = new HashSet<>();
     private @Nullable CompletableFuture<GatewayPoll> result;
-    private Scheduler.Timer timeout = () -> {};
 
-    PolicyCollector(NodeLoop loop) {
-        this.loop = loop;
+    PolicyCollector(Scheduler scheduler) {
+        this.scheduler = scheduler;
     }
 
-    /** Completes once every gateway of a policy has answered, or after {@code SESSIONS.policyCollectionTimeout()}. Call it off the loop. */
+    /**
+     * Completes after {@code SESSIONS.policyCollectionTimeout()}, and never earlier: after a rollback, no policy lists all
+     * the nodes that hold a later one.
+     */
     CompletableFuture<GatewayPoll> collectPolicies() {
-        return loop.callAndWait(() -> {
-            if (result == null) {
-                policies.clear();
-                answersByGateway.clear();
-                timeout = loop.schedule(SESSIONS.policyCollectionTimeout().toNanos(), () -> completePoll(true));
-                result = new CompletableFuture<>();
-            }
-            return result;
-        });
+        if (result == null) {
+            policies.clear();
+            answers.clear();
+            CompletableFuture<GatewayPoll> poll = new CompletableFuture<>();
+            scheduler.schedule(SESSIONS.policyCollectionTimeout().toNanos(), () -> {
+                result = null;
+                poll.complete(new GatewayPoll(List.copyOf(policies), List.copyOf(answers)));
+            });
+            result = poll;
+        }
+        return result;
     }
 
-    /** Requests the policy on {@code connection} and returns true, if a collection runs and lacks the node's revision. */
+    /** Requests the policy on {@code connection} and returns true, if a collection runs and lacks a gateway's revision. */
     boolean claimConnection(NodeConnection connection) {
-        if (result == null || connection.getRole() != NodeRole.GATEWAY) {
+        if (result == null) {
             return false;
         }
         NodeHello hello = connection.getHello();
-        if (hello.getCaughtUp()) {
-            answersByGateway.put(
-                    hello.getNodeId(), new GatewayPoll.Answer(hello.getNodeId(), connection.getHelloVersion()));
-        }
-        if (isCollected(connection.getHelloVersion())) {
-            completePoll(false);
+        answers.add(new GatewayPoll.Answer(hello.getNodeId(), connection.getHelloVersion(), hello.getCaughtUp()));
+        if (connection.getRole() != NodeRole.GATEWAY || isCollected(connection.getHelloVersion())) {
             return false;
         }
         connection.requestPolicy(policy -> {
+            // The gateway may have applied another revision since its hello.
+            answers.add(new GatewayPoll.Answer(hello.getNodeId(), PolicyLineage.getVersion(policy), false));
             if (!isCollected(PolicyLineage.getVersion(policy))) {
                 policies.removeIf(other -> includesVersion(policy, PolicyLineage.getVersion(other)));
                 policies.add(policy);
             }
-            completePoll(false);
         });
         return true;
-    }
-
-    private void completePoll(boolean timedOut) {
-        GatewayPoll poll = new GatewayPoll(List.copyOf(policies), List.copyOf(answersByGateway.values()));
-        if (result != null
-                && (timedOut
-                        || policies.stream()
-                                .anyMatch(policy -> poll.provesNewest(policy)
-                                        && poll.listMissingIds(policy).isEmpty()))) {
-            timeout.cancel();
-            result.complete(poll);
-            result = null;
-        }
     }
 
     private boolean isCollected(PolicyVersion version) {

@@ -224,7 +224,8 @@ final class RollbackDetector {
                         ? ", and their log only " + logRevision
                         : ", and their log another policy under that number")
                 + (nodeRevision >> ReplicatedState.EPOCH_SHIFT > logRevision >> ReplicatedState.EPOCH_SHIFT
-                        ? "; start the controllers of that later epoch. If they are gone for good, then"
+                        ? "; if that later epoch is of a restored copy, restart the node, a gateway with an empty"
+                                + " --data-dir. Otherwise start its controllers. If this error persists, then"
                         : ";")
                 + " to continue with the gateways' policy, run: modelpool snapshot restore --force";
     }

@@ -153,6 +153,22 @@ class RollbackDetectorTest {
     }
 
     @Test
+    @ExpectedFailure(journal = "bug-gateway-from-copy-stops-pool.md", message = "have lost changes")
+    void registeredGatewayFromARestoredCopyStopsNoLeader() {
+        RollbackDetector detector = createDetector(createPolicy("a", "b", "c"));
+        Stream.of("a", "b").forEach(id -> sendHello(detector, id, 5));
+
+        detector.recordHello(
+                NodeHello.newBuilder()
+                        .setNodeId("c")
+                        .setGateway(GatewaySpec.newBuilder().setLinkAddress("c:1"))
+                        .build(),
+                PolicyVersion.newBuilder().setRevision(2L << 40).setSegmentId(7).build());
+
+        assertThat(detector.getCause()).isEmpty();
+    }
+
+    @Test
     void gatewayThatOnlyABackupListsIsNotAwaited() {
         RollbackDetector detector = createDetector(
                 Policy.newBuilder().addGateways(MEMBER.toBuilder().clearLinkAddress()));

@@ -79,7 +79,7 @@ public final class SnapshotCommand {
         @Option(
                 names = "--accept-lost-revocations",
                 description =
-                        "With --force: go on although no majority of the controllers or gateways confirms the newest revision. Digests, keys and tokens that were revoked after it become valid again.")
+                        "With --force: go on although no majority of the controllers or gateways confirms the newest revision, or a node holds a change that it lacks. Digests, keys and tokens that such changes revoked become valid again.")
         boolean acceptLostRevocations;
 
         @Override

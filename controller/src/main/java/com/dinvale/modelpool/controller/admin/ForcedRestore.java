@@ -37,6 +37,8 @@ record ForcedRestore(
         boolean keepModels,
         boolean reapprove,
         boolean acceptLostRevocations) {
+    private static final int MAX_LISTED_NAMES = 10;
+
     /** {@code revoking} is true if the models of the backup lack a digest that the newest source approves. */
     record Selection(ReplicatedState state, boolean revoking, List<String> warnings) {}
 
@@ -50,23 +52,23 @@ record ForcedRestore(
         List<String> warnings = new ArrayList<>();
         checkBackupCluster(surviving, warnings);
         ReplicatedState stored = selectStoredState(surviving);
-        ReplicatedState recovered = applyGatewayPolicy(stored);
-        Policy policy = recovered.policy().getPolicy();
+        Policy policy = selectPolicy(stored);
+        ReplicatedState recovered = applyGatewayPolicy(stored, policy);
+        checkDroppedChanges(surviving, stored, policy, warnings);
         boolean committed = majorityRunning
                 && surviving != null
                 && surviving.policy().getPolicy().equals(policy);
         if (!committed && !gateways.provesNewest(policy)) {
-            String cause = "a digest, key or token may have been revoked after revision " + policy.getRevision()
-                    + ", the newest one found; no majority of the controllers or of the " + policy.getGatewaysCount()
-                    + " gateways confirms it (no answer from " + gateways.listMissingIds(policy) + ")";
-            if (!acceptLostRevocations) {
-                throw new ChangeRefusedException(cause + ". Connect those gateways, or add --accept-lost-revocations");
-            }
-            warnings.add(cause + "; check the pool, 'keys list' and 'tokens list'");
+            reportPossibleLoss(
+                    "a digest, key or token may have been revoked after revision " + policy.getRevision()
+                            + ", the newest one found; no majority of the controllers or of the "
+                            + policy.getGatewaysCount()
+                            + " gateways confirms it (no answer from " + gateways.listMissingIds(policy) + ")",
+                    "Connect those gateways, or",
+                    warnings);
         }
-        checkForks(stored, policy, warnings);
         checkBackupCredentials(recovered, warnings);
-        if (policy.getRevision() > stored.policy().getRevision()) {
+        if (recovered.policy().getRevision() > stored.policy().getRevision()) {
             warnings.add("the record of revocations after revision "
                     + stored.policy().getRevision() + " is lost; those digests stay revoked, and need --reapprove");
         }
@@ -80,7 +82,18 @@ record ForcedRestore(
         boolean possibleCopy = stored.equals(backup)
                 && policy.equals(stored.policy().getPolicy())
                 && !gateways.policies().contains(policy);
-        return new Selection(possibleCopy ? clearGatewayAddresses(selected) : selected, revoking, warnings);
+        ControllerState.Builder next =
+                (possibleCopy ? clearGatewayAddresses(selected) : selected).message().toBuilder();
+        PolicyLineage.skipRevisionsAfter(next.getPolicyBuilder(), policy.getRevision());
+        return new Selection(ReplicatedState.parseState(next.build()), revoking, warnings);
+    }
+
+    /** Throws with {@code cause} and {@code advice}, or with {@link #acceptLostRevocations} adds a warning. */
+    private void reportPossibleLoss(String cause, String advice, List<String> warnings) {
+        if (!acceptLostRevocations) {
+            throw new ChangeRefusedException(cause + ". " + advice + " add --accept-lost-revocations");
+        }
+        warnings.add(cause + "; check the pool, 'keys list' and 'tokens list'");
     }
 
     /** Takes the records from {@code stored}, because {@code recovered} treats all later changes as one that is just being made. */
@@ -112,23 +125,46 @@ record ForcedRestore(
         warnings.add(mismatch + ", which it replaces; the gateways and workers of that cluster are refused");
     }
 
-    /** After a rollback the history may have forked. Only that of {@code policy} continues, so the others' changes are lost. */
-    private void checkForks(ReplicatedState stored, Policy policy, List<String> warnings) {
-        Policy logged = stored.policy().getPolicy();
-        if (!gateways.listPoliciesOutside(policy).isEmpty()
-                || !PolicyLineage.includesVersion(
-                        policy,
-                        PolicyLineage.getVersionAt(logged, stored.message().getFencedRevision()))) {
-            String cause =
-                    "the policy's history has forked, and changes may have been acknowledged on a branch that this restore drops";
-            if (!acceptLostRevocations) {
-                throw new ChangeRefusedException(cause + "; add --accept-lost-revocations");
-            }
-            warnings.add(cause + "; check the pool, 'keys list' and 'tokens list'");
-        } else if (!PolicyLineage.includesVersion(policy, PolicyLineage.getVersion(logged))) {
+    /** Only the history of {@code policy} continues. A rollback or a restored copy leaves changes outside it. */
+    private void checkDroppedChanges(
+            @Nullable ReplicatedState surviving, ReplicatedState stored, Policy policy, List<String> warnings) {
+        List<String> holders = new ArrayList<>();
+        if (surviving != null && hasFencedChangeOutside(surviving, policy)) {
+            holders.add("the controllers' log");
+        }
+        if (stored.equals(backup) && hasFencedChangeOutside(stored, policy)) {
+            holders.add("the backup");
+        }
+        holders.addAll(gateways.listDivergentIds(policy));
+        if (!holders.isEmpty()) {
+            List<String> sources = policy.equals(stored.policy().getPolicy())
+                    ? List.of(stored.equals(backup) ? "the backup" : "the controllers' log")
+                    : gateways.listHolderIds(policy);
+            reportPossibleLoss(
+                    "the policy's history has forked: this restore continues from revision " + policy.getRevision()
+                            + " of " + formatNames(sources) + ", and drops changes of " + formatNames(holders)
+                            + ", which may have revoked a digest, key or token",
+                    "If nodes have their policy from a copy of this cluster, restart them, gateways with an empty"
+                            + " --data-dir. Otherwise start any gateway that has those changes, or",
+                    warnings);
+        } else if (!PolicyLineage.hasAncestor(
+                policy, PolicyLineage.getVersion(stored.policy().getPolicy()))) {
             warnings.add(
                     "the changes that the controllers committed after their rollback are dropped; see 'modelpool history'");
         }
+    }
+
+    private static boolean hasFencedChangeOutside(ReplicatedState state, Policy policy) {
+        return getClusterId(state).equals(policy.getClusterId())
+                && !PolicyLineage.hasAncestor(
+                        policy,
+                        PolicyLineage.getVersionAt(
+                                state.policy().getPolicy(), state.message().getFencedRevision()));
+    }
+
+    private static String formatNames(List<String> names) {
+        return names.stream().limit(MAX_LISTED_NAMES).collect(Collectors.joining(", "))
+                + (names.size() > MAX_LISTED_NAMES ? " and " + (names.size() - MAX_LISTED_NAMES) + " more" : "");
     }
 
     /** A restore of an older backup has raised the revision above that of {@code backup}, so only the histories show which is newer. */
@@ -217,19 +253,19 @@ record ForcedRestore(
                         .build()));
     }
 
-    private ReplicatedState applyGatewayPolicy(ReplicatedState stored) {
-        // The policy of another branch replaces the stored one even if its revision is not higher.
-        Policy policy = gateways.listPoliciesOutside(stored.policy().getPolicy()).stream()
-                .findFirst()
-                .map(other -> other.toBuilder()
-                        .setRevision(
-                                Math.max(other.getRevision(), stored.policy().getRevision() + 1))
-                        .build())
-                .or(() -> gateways.listPolicies(getClusterId(stored)).stream().findFirst())
-                .orElse(null);
-        if (policy == null || policy.getRevision() <= stored.policy().getRevision()) {
+    /** Returns the policy whose history continues. That of another branch is preferred even if its revision is not higher. */
+    private Policy selectPolicy(ReplicatedState stored) {
+        Policy policy = stored.policy().getPolicy();
+        return gateways.listPoliciesOutside(policy).stream().findFirst().orElse(policy);
+    }
+
+    private static ReplicatedState applyGatewayPolicy(ReplicatedState stored, Policy source) {
+        if (source.equals(stored.policy().getPolicy())) {
             return stored;
         }
+        Policy policy = source.toBuilder()
+                .setRevision(Math.max(source.getRevision(), stored.policy().getRevision() + 1))
+                .build();
         StateCommand.Builder command = StateCommand.newBuilder();
         stored.message().getAdminTokensList().stream()
                 .filter(token -> !policy.getAdminTokenIdsList().contains(ReplicatedState.getTokenId(token)))

@@ -104,15 +104,88 @@ class ForcedRestoreTest {
     void gatewaysPolicyReplacesAReusedRevisionUnlessThatWasFenced() {
         GatewayPoll poll = pollGateway(beginSegment(approveOnly(backup, "lost"), 1));
         ReplicatedState reused = beginSegment(approveOnly(backup, "reused"), 2);
-        ReplicatedState fenced = reused.applyCommand(StateCommand.newBuilder()
-                .setFencedRevision(reused.policy().getRevision())
-                .build());
+        ReplicatedState fenced = markFenced(reused);
         ForcedRestore restore = new ForcedRestore(null, poll, false, false, false);
 
         assertThat(restore.selectState(reused, true).state().policy().findApproval("triage", "lost"))
                 .isNotNull();
         assertThatThrownBy(() -> restore.selectState(fenced, true))
                 .hasMessageContainingAll("forked", "--accept-lost-revocations");
+    }
+
+    @Test
+    void changeThatOnlyAWorkerHoldsIsNotDroppedSilently() {
+        GatewayPoll poll = pollGatewayAndWorker(backup, newest);
+
+        assertThatThrownBy(() -> new ForcedRestore(null, poll, false, false, false).selectState(backup, true))
+                .hasMessageContainingAll("drops changes of worker,", "--accept-lost-revocations");
+        assertThat(new ForcedRestore(null, poll, false, false, true)
+                        .selectState(backup, true)
+                        .warnings())
+                .singleElement()
+                .asString()
+                .contains("drops changes of worker,");
+    }
+
+    @Test
+    void workerThatIsBehindOrOfAnotherClusterPreventsNoRestore() {
+        ReplicatedState foreign =
+                ReplicatedState.parseState(ReplicatedState.parseState(ReplicatedState.createInitial("staging", ENTRY))
+                        .moveToEpoch(2, ENTRY));
+
+        for (ReplicatedState workerState : List.of(backup, foreign)) {
+            assertThat(new ForcedRestore(null, pollGatewayAndWorker(newest, workerState), false, false, false)
+                            .selectState(newest, true)
+                            .warnings())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void revisionThatTheRestoreAssignsHidesNoChangeOfAWorker() {
+        ReplicatedState lost = beginSegment(approveOnly(backup, "lost"), 1);
+        ReplicatedState reused = beginSegment(approveOnly(backup, "reused"), 2);
+        GatewayPoll poll = pollGatewayAndWorker(lost, approveOnly(lost, "later"));
+
+        assertThatThrownBy(() -> new ForcedRestore(null, poll, false, false, false).selectState(reused, true))
+                .hasMessageContaining("drops changes of worker,");
+    }
+
+    @Test
+    void restoredCopyReplacesNoLaterRevocationOfTheLog() {
+        ReplicatedState saved = beginSegment(backup, 1);
+        ReplicatedState original = markFenced(approveOnly(saved, "current"));
+        ReplicatedState copy = restoreCopy(saved);
+
+        assertThatThrownBy(() ->
+                        new ForcedRestore(null, pollGateway(copy), false, false, false).selectState(original, true))
+                .hasMessageContainingAll("of gateway, and drops changes of the controllers' log", "empty --data-dir");
+        assertThatThrownBy(() ->
+                        new ForcedRestore(copy, pollGateway(original), false, false, false).selectState(original, true))
+                .hasMessageContaining("of the backup, and drops changes of the controllers' log, gateway,");
+    }
+
+    @Test
+    void logThatAnEarlierRestoreHasContinuedIsNoFork() {
+        ReplicatedState saved = markFenced(beginSegment(backup, 1));
+
+        assertThat(new ForcedRestore(null, pollGatewayAndWorker(restoreCopy(saved), saved), false, false, false)
+                        .selectState(saved, true)
+                        .warnings())
+                .noneMatch(warning -> warning.contains("drop"));
+    }
+
+    private static ReplicatedState restoreCopy(ReplicatedState saved) {
+        return ReplicatedState.parseState(new ForcedRestore(saved, NO_GATEWAYS, false, false, true)
+                .selectState(null, false)
+                .state()
+                .moveToEpoch(2, ENTRY));
+    }
+
+    private static ReplicatedState markFenced(ReplicatedState state) {
+        return state.applyCommand(StateCommand.newBuilder()
+                .setFencedRevision(state.policy().getRevision())
+                .build());
     }
 
     private static ReplicatedState beginSegment(ReplicatedState state, long segmentId) {
@@ -264,10 +337,18 @@ class ForcedRestoreTest {
     }
 
     private static GatewayPoll pollGateway(ReplicatedState state) {
+        return new GatewayPoll(List.of(state.policy().getPolicy()), List.of(createAnswer("gateway", state, true)));
+    }
+
+    private static GatewayPoll pollGatewayAndWorker(ReplicatedState gatewayState, ReplicatedState workerState) {
         return new GatewayPoll(
-                List.of(state.policy().getPolicy()),
-                List.of(new GatewayPoll.Answer(
-                        "gateway", PolicyLineage.getVersion(state.policy().getPolicy()))));
+                List.of(gatewayState.policy().getPolicy()),
+                List.of(createAnswer("gateway", gatewayState, true), createAnswer("worker", workerState, false)));
+    }
+
+    private static GatewayPoll.Answer createAnswer(String nodeId, ReplicatedState state, boolean caughtUp) {
+        return new GatewayPoll.Answer(
+                nodeId, PolicyLineage.getVersion(state.policy().getPolicy()), caughtUp);
     }
 
     private static AdminToken createToken(String name) {

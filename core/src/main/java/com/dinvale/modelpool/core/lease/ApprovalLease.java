@@ -4,7 +4,6 @@ import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.LeaseGrant;
 import com.dinvale.modelpool.api.proto.Policy;
-import com.dinvale.modelpool.api.proto.PolicyVersion;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -161,11 +160,7 @@ final class ApprovalLease {
 
     /** Whether {@code peer} has answered this incarnation with a policy that the applied one includes. */
     private boolean hasNothingNewer(Peer peer) {
-        PolicyVersion.Builder version = PolicyVersion.newBuilder().setRevision(peer.latest.getAppliedRevision());
-        if (peer.latest.hasSegmentId()) {
-            version.setSegmentId(peer.latest.getSegmentId());
-        }
-        return peer.latestEchoNanos != 0 && PolicyLineage.includesVersion(policy, version.build());
+        return peer.latestEchoNanos != 0 && PolicyLineage.includesVersion(policy, Peer.getVersion(peer.latest));
     }
 
     /**

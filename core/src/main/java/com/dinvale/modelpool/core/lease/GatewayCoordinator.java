@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.lease;
 
 import static com.dinvale.modelpool.core.lease.LeaseThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
@@ -293,7 +294,9 @@ public final class GatewayCoordinator {
 
     /**
      * Returns whether the sender of {@code message} is a peer. A process that the policy does not list may belong to a copy
-     * of this cluster, or use the id of a running gateway. Without a policy, this applies the one from the disk first.
+     * of this cluster, or use the id of a running gateway. If a forced restore has dropped the sender's changes, this
+     * gateway's disk may be from such a copy, so only a leader replaces them. Without a policy, this applies the one from
+     * the disk first.
      */
     public boolean admitPeer(PeerMessage message) {
         // The first policy decides the cluster, and the peers may still belong to one that a restore has replaced.
@@ -311,7 +314,10 @@ public final class GatewayCoordinator {
             applyPolicy(PolicyUpdate.newBuilder().setPolicy(policy.getNewest()).build());
         }
         GatewayMember member = listedPeers.get(message.getGatewayId());
-        return getPolicy().getRevision() == 0 || (member != null && GatewayMembers.matchesSender(member, message));
+        return getPolicy().getRevision() == 0
+                || (member != null
+                        && GatewayMembers.matchesSender(member, message)
+                        && !PolicyLineage.hasDroppedVersion(getPolicy().getPolicy(), Peer.getVersion(message)));
     }
 
     public void onPeerMessage(PeerMessage message) {

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.lease;
 
 import com.dinvale.modelpool.api.proto.PeerMessage;
+import com.dinvale.modelpool.api.proto.PolicyVersion;
 
 /** What a gateway knows about another one. */
 final class Peer {
@@ -41,5 +42,14 @@ final class Peer {
             echoNanos = Math.max(echoNanos, messageEchoNanos);
         }
         return inOrder;
+    }
+
+    /** Returns the version that the sender of {@code message} has applied, without its cluster id. */
+    static PolicyVersion getVersion(PeerMessage message) {
+        PolicyVersion.Builder version = PolicyVersion.newBuilder().setRevision(message.getAppliedRevision());
+        if (message.hasSegmentId()) {
+            version.setSegmentId(message.getSegmentId());
+        }
+        return version.build();
     }
 }

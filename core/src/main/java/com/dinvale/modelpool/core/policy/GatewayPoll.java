@@ -8,16 +8,22 @@ import com.dinvale.modelpool.core.lease.GatewayMembers;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * What the running gateways have told a controller during a forced restore.
+ * What the gateways and workers without a leader have told a controller during a forced restore.
  *
- * @param policies those of their policies that no other one includes
+ * @param policies those of the gateways' policies that no other one includes
  */
 public record GatewayPoll(List<Policy> policies, List<Answer> answers) {
-    /** The answer of a gateway that knows every fenced revision that it has helped to fence. */
-    public record Answer(String gatewayId, PolicyVersion version) {}
+    /**
+     * A version that a gateway or worker holds.
+     *
+     * @param caughtUp the node is a gateway that knows every fenced revision that it has helped to fence
+     */
+    public record Answer(String nodeId, PolicyVersion version, boolean caughtUp) {}
 
     /** Returns the policies of {@code clusterId}, the highest revision first. Several mean that its history has forked. */
     public List<Policy> listPolicies(String clusterId) {
@@ -34,12 +40,36 @@ public record GatewayPoll(List<Policy> policies, List<Answer> answers) {
                 .toList();
     }
 
+    /** Returns the nodes of the cluster of {@code policy} that hold a change which it lacks, in alphabetical order. */
+    public List<String> listDivergentIds(Policy policy) {
+        return listNodeIds(policy.getClusterId(), version -> !PolicyLineage.hasAncestor(policy, version));
+    }
+
+    /** Returns the nodes that hold {@code policy}, in alphabetical order. */
+    public List<String> listHolderIds(Policy policy) {
+        return listNodeIds(
+                policy.getClusterId(),
+                version -> version.getRevision() == policy.getRevision() && PolicyLineage.hasAncestor(policy, version));
+    }
+
+    private List<String> listNodeIds(String clusterId, Predicate<PolicyVersion> filter) {
+        return streamAnswers(clusterId)
+                .filter(answer -> filter.test(answer.version()))
+                .map(Answer::nodeId)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private Stream<Answer> streamAnswers(String clusterId) {
+        return answers.stream().filter(answer -> answer.version().getClusterId().equals(clusterId));
+    }
+
     /** Returns the voting gateways of {@code policy} that have not confirmed that they know nothing newer. */
     public List<String> listMissingIds(Policy policy) {
-        Set<String> confirmedIds = answers.stream()
-                .filter(answer -> answer.version().getClusterId().equals(policy.getClusterId())
-                        && PolicyLineage.includesVersion(policy, answer.version()))
-                .map(Answer::gatewayId)
+        Set<String> confirmedIds = streamAnswers(policy.getClusterId())
+                .filter(answer -> answer.caughtUp() && PolicyLineage.hasAncestor(policy, answer.version()))
+                .map(Answer::nodeId)
                 .collect(Collectors.toSet());
         return GatewayMembers.listVoters(policy.getGatewaysList()).stream()
                 .map(GatewayMember::getId)

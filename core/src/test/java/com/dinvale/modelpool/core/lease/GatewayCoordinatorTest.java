@@ -138,6 +138,21 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
         assertThat(gateway.getPolicy().getPolicy()).isEqualTo(own);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false"})
+    void gatewayWithARestoredPolicyIgnoresAPeerWhoseChangeThatLacks(boolean changedSinceBackup, boolean expected) {
+        Policy.Builder restored = PolicyLineage.skipToRevision(COMMON.toBuilder(), 2L << 40);
+        GatewayCoordinator gateway =
+                startWithPolicy(PolicyLineage.extendLineage(restored, 7, true).build());
+        PeerMessage message = createConfirmation(changedSinceBackup ? createSuccessor(COMMON, 1) : COMMON)
+                .build();
+
+        gateway.onPeerMessage(message);
+
+        assertThat(gateway.admitPeer(message)).isEqualTo(expected);
+        assertThat(gateway.hasLease()).isEqualTo(expected);
+    }
+
     @Test
     void confirmationCountsOnceItsRevisionIsApplied() {
         GatewayCoordinator gateway = startWithPolicy(COMMON);
