@@ -101,8 +101,7 @@ final class SessionRegistry {
     /** Unless the history is verified meanwhile, refuses the gateway before it takes this leader for silent. */
     private void deferGateway(NodeConnection connection) {
         waitingGateways.add(connection);
-        notifyServices(
-                service -> service.onGatewayDeferred(connection.getHello().getNodeId()));
+        notifyServices(service -> service.onGatewayDeferred(connection.getHello()));
         context.getScheduler().schedule(SESSIONS.heartbeatInterval().toNanos(), () -> {
             if (waitingGateways.remove(connection)) {
                 connection.redirectNode("", rollbackDetector.findWaitCause().orElse(""));

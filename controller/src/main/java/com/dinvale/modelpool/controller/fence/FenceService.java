@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.LeaseReplyMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.controller.admin.AdminException;
@@ -41,7 +42,6 @@ public final class FenceService implements LeaderService {
 
     private final LeaderContext context;
     private final Map<String, NodeSession> sessions = new HashMap<>();
-    private final Map<String, Long> deferralNanosById = new HashMap<>();
     private final LeaseAuthority authority;
 
     public FenceService(LeaderContext context) {
@@ -68,7 +68,6 @@ public final class FenceService implements LeaderService {
                 context.getPolicy().getRevision(),
                 context.getFencedRevision(),
                 authority.listGateways().stream()
-                        .map(this::applyDeferral)
                         .map(state -> new GatewayView(
                                 state.member().getId(),
                                 state.member().getLinkAddress(),
@@ -109,7 +108,6 @@ public final class FenceService implements LeaderService {
     private void checkRemovable(String id) {
         LeaseAuthority.GatewayState state = authority
                 .findGateway(id)
-                .map(this::applyDeferral)
                 .orElseThrow(() -> new AdminException(404, "gateway '" + id + "' is not registered"));
         if (!state.isRemovable()) {
             throw new AdminException(
@@ -119,19 +117,9 @@ public final class FenceService implements LeaderService {
         }
     }
 
-    private LeaseAuthority.GatewayState applyDeferral(LeaseAuthority.GatewayState state) {
-        Long deferralNanos = deferralNanosById.get(state.member().getId());
-        return deferralNanos == null
-                ? state
-                : new LeaseAuthority.GatewayState(
-                        state.member(),
-                        state.appliedRevision(),
-                        Math.min(state.silenceNanos(), context.getScheduler().getNanos() - deferralNanos));
-    }
-
     @Override
-    public void onGatewayDeferred(String gatewayId) {
-        deferralNanosById.put(gatewayId, context.getScheduler().getNanos());
+    public void onGatewayDeferred(NodeHello hello) {
+        authority.onDeferredHello(hello);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.controller.service;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
 
@@ -13,7 +14,7 @@ public interface LeaderService {
     default void onSessionOpened(NodeSession session) {}
 
     /** A running gateway gets no session yet, because the history is not verified. */
-    default void onGatewayDeferred(String gatewayId) {}
+    default void onGatewayDeferred(NodeHello hello) {}
 
     /** Receives every message after the hello, heartbeats included. */
     default void onMessage(NodeSession session, NodeMessage message) {}

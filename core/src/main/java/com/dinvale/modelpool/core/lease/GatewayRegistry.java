@@ -4,6 +4,8 @@ import static com.dinvale.modelpool.core.lease.LeaseThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.Policy;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +39,19 @@ final class GatewayRegistry {
     long getSilenceNanos(GatewayMember member) {
         long nowNanos = clock.getNanos();
         return nowNanos - lastSeenNanos.getOrDefault(GatewayMembers.getKey(member), nowNanos);
+    }
+
+    /** Ends the silence of the members that the sender stands for. Another process with their id does not. */
+    void recordHello(NodeHello hello) {
+        LeaseRequestMessage sender = LeaseRequestMessage.newBuilder()
+                .setLinkAddress(hello.getGateway().getLinkAddress())
+                .setStorageId(hello.getGateway().getStorageId())
+                .setSocketId(hello.getGateway().getSocketId())
+                .build();
+        GatewayMembers.listCurrentAndPrevious(log.getPolicy()).stream()
+                .filter(member ->
+                        member.getId().equals(hello.getNodeId()) && GatewayMembers.matchesSender(member, sender))
+                .forEach(member -> lastSeenNanos.put(GatewayMembers.getKey(member), clock.getNanos()));
     }
 
     /** Returns whether a live gateway may have heard {@code member} after it was declared stopped. */

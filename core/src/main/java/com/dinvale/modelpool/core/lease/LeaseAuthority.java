@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.LeaseGrant;
 import com.dinvale.modelpool.api.proto.LeaseReplyMessage;
 import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.Policy;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -98,6 +99,11 @@ public final class LeaseAuthority {
         }
         fence.advanceFence(record.probedNanos);
         completeAcknowledgements();
+    }
+
+    /** A gateway without a session confirms nothing, but it runs, so it cannot be declared stopped. */
+    public void onDeferredHello(NodeHello hello) {
+        registry.recordHello(hello);
     }
 
     /** Returns the registered gateways, and those whose removal is not fenced yet. */

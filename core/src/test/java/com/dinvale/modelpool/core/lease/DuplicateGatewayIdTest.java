@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.FenceProbe;
 import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.GatewaySpec;
 import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.testing.ExpectedFailure;
@@ -12,6 +14,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The only gateway is silent, and may be renewing its own lease behind a partition. Another process reports under its id. */
 class DuplicateGatewayIdTest implements PolicyLog {
@@ -58,6 +62,29 @@ class DuplicateGatewayIdTest implements PolicyLog {
         clock.advanceBy(SECOND);
 
         assertThat(fencedRevision).isGreaterThan(REVOKING_REVISION);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "second:1, 2, 2, true",
+        "first:1, 2, 2, true",
+        "second:1, 1, 2, false",
+        "first:1, 2, 1, false",
+        "first:1, 0, 0, false"
+    })
+    void onlyADeferredSuccessorPreventsAForcedRemoval(
+            String linkAddress, long storageId, long socketId, boolean expectedRemovable) {
+        clock.advanceBy(10 * SECOND);
+
+        authority.onDeferredHello(NodeHello.newBuilder()
+                .setNodeId("gateway")
+                .setGateway(GatewaySpec.newBuilder()
+                        .setLinkAddress(linkAddress)
+                        .setStorageId(storageId)
+                        .setSocketId(socketId))
+                .build());
+
+        assertThat(authority.findGateway("gateway").orElseThrow().isRemovable()).isEqualTo(expectedRemovable);
     }
 
     @Test

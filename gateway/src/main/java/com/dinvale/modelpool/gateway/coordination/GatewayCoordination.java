@@ -84,6 +84,8 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                 .setGateway(GatewaySpec.newBuilder()
                         .setPoolSchemaVersion(ModelSchema.VERSION)
                         .setLinkAddress(linkAddress)
+                        .setStorageId(store.getInitialPolicy().storageId())
+                        .setSocketId(SocketIds.computeSocketId(settings.getListenAddress(mesh.getPort())))
                         .setGrpcAddress(settings.getAdvertisedAddress(grpcPort).toString())
                         .setHttpAddress(settings.getAdvertisedAddress(settings.httpPort())
                                 .toString()))
@@ -91,7 +93,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         core = new GatewayCore<>(
                 options,
                 linkAddress,
-                SocketIds.computeSocketId(settings.getListenAddress(mesh.getPort())),
+                hello.getGateway().getSocketId(),
                 hello.getIncarnation(),
                 store.getInitialPolicy(),
                 transport.getLoop(),
