@@ -8,8 +8,10 @@
 
 **Still open.** Changes get 503 until the removals are forced, and the missing gateways keep their quota shares: without a survivor, non-critical requests get 429. Changes also get 503 while the disks of more than half of the gateways hang or are read-only. If the controllers restart too, [nothing is served](bug-rollback-after-gateway-restart.md) until those removals. That needs no crash: controllers that stop together with their gateways exit before they have removed them, and the gateways may return under new ids.
 
-**No fix is possible.** In one execution two of three gateways and a worker have crashed; in another they run behind a partition. The leader receives the same messages in both. In the second, those gateways receive the same messages as when the controllers are down, so P7 makes them serve for good. An acknowledgement at any time would break P5 there, and giving their shares away would break P3. A gateway whose disk takes no write would return from a restart with an older policy that it takes for its newest, so it can no more witness a revocation than a crashed one.
+**No fix is possible while a worker is absent too.** In one execution two of three gateways and a worker have crashed; in another they run behind a partition. The leader receives the same messages in both. In the second, those gateways receive the same messages as when the controllers are down, so P7 makes them serve for good. An acknowledgement at any time would break P5 there, and giving their shares away would break P3. A gateway whose disk takes no write would return from a restart with an older policy that it takes for its newest, so it can no more witness a revocation than a crashed one.
 
-If the leader reaches every worker, the missing gateways could get no result. Using that would need a worker's confirmation in each lease, so that they answer no 401 or 404 either, and a fence over every worker that they have ever known. It was not built: one worker that has left for good disables it.
+**A fix is possible, and was not built,** if the leader reaches every worker, because the missing gateways could then get no result. Using that would need a worker's confirmation in each lease, so that they answer no 401 or 404 either, and a fence over every worker that they have ever known. That is a new lease protocol, which gateways of 0.3.0 would not follow, and one worker that has left for good disables it.
+
+A fix is also possible, and was not built, for gateways that stop cleanly after their controllers and keep their disks. Such a disk could record that its id will never serve again without a leader, and the process with the new id could show that record.
 
 **Tests.** `GatewayMembershipTest.newGatewaysServeAfterMostOthersHaveCrashed`; `changeIsAcknowledgedAfterMostGatewaysHaveCrashed` and `changeIsAcknowledgedWhileMostDisksOfGatewaysStall` are expected to fail.
