@@ -14,10 +14,19 @@ public final class Security {
     private final boolean plaintextAllowed;
 
     public Security(@Nullable Path tlsDirectory, boolean plaintextAllowed) {
+        this(tlsDirectory, plaintextAllowed, /* hasLinks= */ true);
+    }
+
+    /** For a process whose certificate no node verifies, so that its key may have any algorithm that its callers accept. */
+    public static Security createWithoutLinks(@Nullable Path tlsDirectory, boolean plaintextAllowed) {
+        return new Security(tlsDirectory, plaintextAllowed, /* hasLinks= */ false);
+    }
+
+    private Security(@Nullable Path tlsDirectory, boolean plaintextAllowed, boolean hasLinks) {
         if (tlsDirectory != null && plaintextAllowed) {
             throw new InvalidInputException("--tls-dir and --plaintext exclude each other");
         }
-        this.credentials = tlsDirectory == null ? null : new TlsCredentials(tlsDirectory);
+        this.credentials = tlsDirectory == null ? null : new TlsCredentials(tlsDirectory, hasLinks);
         this.plaintextAllowed = plaintextAllowed;
     }
 

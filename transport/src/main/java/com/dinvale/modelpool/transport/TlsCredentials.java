@@ -18,6 +18,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -48,6 +49,9 @@ public final class TlsCredentials {
     /** Netty passes the key through a store in memory. The default type would encrypt it, with 80,000 HMACs in all. */
     private static final String KEY_STORE_TYPE = "JKS";
 
+    /** The algorithms of the keys that Netty's BoringSSL uses, and accepts from a peer. */
+    private static final List<String> NATIVE_KEY_ALGORITHMS = List.of("RSA", "EC");
+
     /** The side of a connection and what it requires of the other. */
     public enum Usage {
         /** Dials another node. The caller checks the peer's role; its host name is not checked. */
@@ -65,10 +69,12 @@ public final class TlsCredentials {
     private record JdkContext(Loaded source, SSLContext context) {}
 
     private final Path directory;
+    private final boolean hasLinks;
     private final WatchedFiles<Loaded> files;
     private @Nullable JdkContext jdkContext;
 
-    TlsCredentials(Path directory) {
+    TlsCredentials(Path directory, boolean hasLinks) {
+        this.hasLinks = hasLinks;
         this.directory = directory;
         files = new WatchedFiles<>(
                 "TLS credentials in " + directory,
@@ -154,6 +160,9 @@ public final class TlsCredentials {
 
     private Loaded loadFiles() {
         try {
+            if (hasLinks) {
+                checkKeyAlgorithm();
+            }
             NodeIdentity identity = NodeIdentity.readFiles(getFile(CERTIFICATE_FILE), getFile(KEY_FILE));
             List<X509Certificate> authorities = NodeIdentity.readCertificates(getFile(AUTHORITY_FILE));
             Map<Usage, SslContext> contexts = new EnumMap<>(Usage.class);
@@ -172,9 +181,21 @@ public final class TlsCredentials {
         }
     }
 
+    /** Reads the certificate, because a worker cannot even parse a private key of another algorithm. */
+    private void checkKeyAlgorithm() throws GeneralSecurityException {
+        String algorithm = NodeIdentity.readCertificates(getFile(CERTIFICATE_FILE))
+                .getFirst()
+                .getPublicKey()
+                .getAlgorithm();
+        if (!NATIVE_KEY_ALGORITHMS.contains(algorithm)) {
+            throw new InvalidKeyException(CERTIFICATE_FILE + " has the key algorithm " + algorithm
+                    + ", which no node accepts; use P-256, P-384 or RSA");
+        }
+    }
+
     /** BoringSSL needs no JIT warm-up (journal/node-links.md), but Netty offers it only RSA and ECDSA keys. */
     private static SslProvider selectProvider(PrivateKey key) {
-        return List.of("RSA", "EC").contains(key.getAlgorithm()) ? SslProvider.OPENSSL : SslProvider.JDK;
+        return NATIVE_KEY_ALGORITHMS.contains(key.getAlgorithm()) ? SslProvider.OPENSSL : SslProvider.JDK;
     }
 
     private static SslContextBuilder createBuilder(Usage usage, PrivateKey key, List<X509Certificate> chain) {

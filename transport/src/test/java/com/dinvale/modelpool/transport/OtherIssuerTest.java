@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
-import com.dinvale.modelpool.testing.ExpectedFailure;
+import com.dinvale.modelpool.api.TrustedAuthorities;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
+import javax.net.ssl.SSLSocket;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -50,11 +52,26 @@ class OtherIssuerTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-other-issuer-certificates.md", message = "the role of the node with an Ed25519 key")
-    void nodesWithEd25519AndOtherKeysConnect() throws Exception {
-        assertThat(dialNode("OU=gateway", "Ed25519"))
-                .as("the role of the node with an Ed25519 key")
-                .isEqualTo(NodeRole.GATEWAY);
+    void keyAlgorithmThatNoPeerAcceptsIsRefused() {
+        assertThatThrownBy(() -> dialNode("OU=gateway", "Ed25519"))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContainingAll("tls.crt", "EdDSA", "P-256");
+    }
+
+    @Test
+    void processWithoutLinksServesWithAnEd25519Key() throws Exception {
+        writeSelfSignedCredentials(directory, new X500Name("CN=proxy"), "Ed25519");
+        Path authorityFile = Files.copy(directory.resolve("tls.crt"), directory.resolve("ca.crt"));
+        try (NodeLoop loop = new NodeLoop("test")) {
+            int port = new Transport(loop, Security.createWithoutLinks(directory, false))
+                    .listen(new Address("127.0.0.1", 0), TlsCredentials.Usage.HTTP_SERVER, 1, _ -> {})
+                    .getPort();
+            try (SSLSocket socket = (SSLSocket) TrustedAuthorities.createClientContext(authorityFile)
+                    .getSocketFactory()
+                    .createSocket("127.0.0.1", port)) {
+                assertThat(socket.getSession().getPeerPrincipal().getName()).isEqualTo("CN=proxy");
+            }
+        }
     }
 
     /** Returns the role of the dialled node; null if it has none, or the handshake fails. */

@@ -126,7 +126,7 @@ public final class ProxyCommand implements Callable<Integer> {
         ProxySettings settings = new ProxySettings(
                 new Address(host, httpPort),
                 grpcAddress,
-                new Security(tlsDirectory, plaintext),
+                Security.createWithoutLinks(tlsDirectory, plaintext),
                 allowAnonymous,
                 addresses,
                 authorityFile != null || local == null ? authorityFile : local.findAuthorityFile(),
