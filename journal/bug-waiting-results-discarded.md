@@ -12,4 +12,8 @@
 
 **Test.** `ReplyDeliveryTest.resultsWaitForAClientThatTakesOneAtATime` and `callThatFindsNoBufferForItsResultEndsAtItsDeadline`.
 
-**Open.** A call gets `DEADLINE` early after three repeats, or if its inputs do not fit into those 15 MiB. Waiting inputs count against the same 96 MiB, so with more of them a result of 80 MiB would never fit, and every call would wait until its deadline. The complete fix is the new link protocol, which was not attempted. `callWithLargeInputsWaitsForABufferForItsResult` is expected to fail.
+**Second fix.** A call still got `DEADLINE` early if other calls took the room during each of its three repeats, or if its own inputs exceeded the 15 MiB. The third repeat now reserves its buffer, except while it waits for a token. Only the inputs that wait before a call count against the 15 MiB, because its result replaces its own. Large inputs are kept during the conversion to JSON. The costs are a buffer that stays empty for one execution, and up to 64 MiB more of waiting inputs per model, within the same budget. The tests are `resultIsDeliveredAlthoughAnotherCallArrivesDuringEachExecution` and `callWithLargeInputsWaitsForABufferForItsResult`.
+
+**Open.** A call gets `DEADLINE` early if 15 MiB of its model's inputs are waiting. So does one whose result fits in place of its inputs, but not as JSON. `callWaitsForABufferBesideManyWaitingInputs` is expected to fail. On a real cluster, three concurrent gRPC calls of one client with inputs of 17 MB and results of 51 MB lost 11 of 30, before and after the second fix. Of 992 calls with inputs of 1 kB and results of 8 or 40 MB, one was lost before it, and none after it.
+
+Letting a call wait whenever its result fits beside the earlier inputs cannot deadlock, but was rejected without a run: under steady load, waiting inputs could then fill the connection's 96 MiB, and leave room for one result at a time. Some limit remains while inputs are admitted before the size of their results is known. The complete fix is the new link protocol, which was not attempted.

@@ -28,6 +28,9 @@ final class CallMemory {
     private @Nullable ByteBuf keptInputs;
     private long keptInputBytes;
     private @Nullable DiscardedResult discardedResult;
+    /** What the last repeat has reserved for its result. */
+    private long presetResultBytes;
+
     private ByteBufAllocator allocator;
     private ModelAccount account;
     private boolean critical;
@@ -162,12 +165,14 @@ final class CallMemory {
      * {@link #hasDiscardedResult} holds and the buffer is the inputs again.
      */
     boolean tryReserveResult(long resultBytes) {
+        // An earlier execution may have shown the size after encoding.
+        long expectedBytes = Math.max(resultBytes, discardedResult == null ? 0 : discardedResult.getResultBytes());
         releaseDiscardedResult();
         boolean large = resultBytes > Limits.INLINE_BYTES;
-        if (!large || keptInputBytes > DiscardedResult.MAX_INPUT_BYTES) {
+        if (!large || (keptInputBytes > DiscardedResult.MAX_INPUT_BYTES && !codec.requestsTextOutputs())) {
             releaseKeptInputs();
         }
-        if (tryReserve(resultBytes + keptInputBytes)) {
+        if (tryReserve(Math.max(resultBytes + keptInputBytes, presetResultBytes))) {
             return true;
         }
         if (tryReserve(resultBytes)) {
@@ -179,7 +184,7 @@ final class CallMemory {
             buffer = keptInputs.retain();
             // If this fails, the earlier reservation stays, which is not smaller.
             tryReserve(keptInputBytes);
-            discardedResult = DiscardedResult.tryCreate(account.discardedResults, keptInputBytes, resultBytes);
+            discardedResult = DiscardedResult.tryCreate(account.discardedResults, keptInputBytes, expectedBytes);
             releaseKeptInputs();
         }
         return false;
@@ -189,8 +194,23 @@ final class CallMemory {
         return discardedResult != null;
     }
 
-    boolean tryStartRepeat() {
-        return discardedResult != null && discardedResult.tryStartRepeat(this);
+    /** Returns whether the discarded result would now fit. The {@code last} repeat also reserves it, with its envelope. */
+    boolean tryStartRepeat(boolean last) {
+        if (discardedResult == null || !discardedResult.tryStartRepeat(this)) {
+            return false;
+        }
+        if (last && tryReserve(Math.max(bufferBytes, discardedResult.getResultBytes() + Limits.INLINE_BYTES))) {
+            presetResultBytes = bufferBytes;
+        }
+        return !last || presetResultBytes > 0;
+    }
+
+    /** The repeat was not admitted, so only the inputs stay reserved until the next {@link #tryStartRepeat}. */
+    void postponeRepeat() {
+        if (discardedResult != null && presetResultBytes > 0) {
+            presetResultBytes = 0;
+            tryReserve(discardedResult.getInputBytes());
+        }
     }
 
     private void releaseDiscardedResult() {

@@ -4,11 +4,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A result that found no buffer, and whose request waits to be executed again. That execution reserves nothing, because
- * buffers that stay empty meanwhile would displace further results (journal/bug-waiting-results-discarded.md).
+ * A result that found no buffer, and whose request waits to be executed again. Only the last repeat reserves a buffer,
+ * because buffers that stay empty meanwhile displace further results (journal/bug-waiting-results-discarded.md).
  */
 final class DiscardedResult {
-    /** With more inputs waiting, the largest result would not fit beside them. */
+    /**
+     * The largest result fits beside this many inputs, and replaces its own. A call waits only behind at most these, so the
+     * newest waiting call can always finish, and then the one before it.
+     */
     static final long MAX_INPUT_BYTES = 15 << 20;
 
     /** The discarded results of one model. Thread-safe. */
@@ -34,16 +37,24 @@ final class DiscardedResult {
 
     /** Returns null if too many inputs of the model are waiting. */
     static @Nullable DiscardedResult tryCreate(Totals totals, long inputBytes, long resultBytes) {
-        if (totals.inputBytes.addAndGet(inputBytes) > MAX_INPUT_BYTES) {
+        if (totals.inputBytes.getAndAdd(inputBytes) > MAX_INPUT_BYTES) {
             totals.inputBytes.addAndGet(-inputBytes);
             return null;
         }
         return new DiscardedResult(totals, inputBytes, resultBytes);
     }
 
+    long getInputBytes() {
+        return inputBytes;
+    }
+
+    long getResultBytes() {
+        return resultBytes;
+    }
+
     /** Returns whether {@code memory} now has room for the result, beside the others that are being computed again. */
     boolean tryStartRepeat(CallMemory memory) {
-        repeating = memory.hasRoom(totals.repeatingBytes.addAndGet(resultBytes));
+        repeating = memory.hasRoom(totals.repeatingBytes.addAndGet(repeating ? 0 : resultBytes));
         if (!repeating) {
             totals.repeatingBytes.addAndGet(-resultBytes);
         }

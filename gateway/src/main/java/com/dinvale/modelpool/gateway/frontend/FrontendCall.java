@@ -359,7 +359,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         long remainingNanos = getTimeoutNanos() - ageNanos;
         if (remainingNanos <= 2 * BUFFER_POLL_NANOS) {
             refuseForMemory();
-        } else if (memory.tryStartRepeat()) {
+        } else if (memory.tryStartRepeat(repeatCount + 1 == MAX_REPEATS)) {
             repeatCount++;
             phase = Phase.PROCESSING;
             startBackendCall(false);
@@ -368,12 +368,6 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                 memory.recordExhaustion();
             }
             scheduleStepTimer(BUFFER_POLL_NANOS, this::repeatIfBufferIsFree);
-        }
-    }
-
-    private void retryAdmission() {
-        if (phase == Phase.PROCESSING) {
-            startBackendCall(false);
         }
     }
 
@@ -564,7 +558,10 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
             if (repeatCount > 0
                     && failure.reason() == Reason.QUOTA_EXCEEDED
                     && connection.getNanos() - arrivalNanos + 2 * pushbackNanos < getTimeoutNanos()) {
-                scheduleStepTimer(pushbackNanos, this::retryAdmission);
+                repeatCount--;
+                phase = Phase.AWAITING_BUFFER;
+                memory.postponeRepeat();
+                scheduleStepTimer(pushbackNanos, this::repeatIfBufferIsFree);
                 return;
             }
             if (repeatCount > 0 && failure.reason().getOutcome() == Outcome.OVERLOAD) {

@@ -68,6 +68,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     volatile boolean overQuota;
     volatile boolean overQuotaForDuplicates;
     volatile boolean failingAttempts;
+    volatile boolean holdsEveryModel;
     /** If set, what threads other than the routing loop read, as just before that loop applies a newer policy. */
     volatile PolicySnapshot policyOnIoThreads;
 
@@ -184,7 +185,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
                 if (failingAttempts) {
                     inputs.release();
                     rejectInputs(new Failure(Reason.WORKER_LOST, "WORKER_LOST", "", 0));
-                } else if (call.getModelName().equals("hold")) {
+                } else if (holdsEveryModel || call.getModelName().equals("hold")) {
                     heldReplies.add(reply);
                 } else {
                     loop.execute(reply);

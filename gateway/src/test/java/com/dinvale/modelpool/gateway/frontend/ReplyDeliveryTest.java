@@ -179,8 +179,65 @@ class ReplyDeliveryTest {
         fixture.waitUntilIdle();
     }
 
+    /** Delivers the held {@code reply}, and returns when its connection has taken or discarded the result. */
+    private void deliverReply(Runnable reply) {
+        CompletableFuture.runAsync(reply, fixture.loop).join();
+        fixture.state.connections.forEach(
+                connection -> CompletableFuture.runAsync(() -> {}, connection).join());
+    }
+
     @Test
-    @ExpectedFailure(journal = "bug-waiting-results-discarded.md", message = "the reply after the buffers were freed")
+    void resultIsDeliveredAlthoughAnotherCallArrivesDuringEachExecution() throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
+            // These leave room for a result of 4 MiB or an input of 5 MiB, but not for both.
+            for (int count = 0; count < 22; count++) {
+                client.readData(client.sendInference(createRequest("expand", new byte[1])), 1);
+            }
+            fixture.holdsEveryModel = true;
+            int streamId = client.sendInference(createRequest("expand", new byte[1]));
+            List<Runnable> cancelledReplies = new ArrayList<>();
+            for (int executionCount = 0; executionCount < 4; executionCount++) {
+                fixture.waitUntil("the execution", () -> !fixture.heldReplies.isEmpty());
+                Runnable reply = fixture.heldReplies.remove();
+                int otherId = client.sendInference(createRequest("expand", new byte[5 << 20]));
+                fixture.waitUntil(
+                        "the other call's execution or refusal",
+                        () -> fixture.heldReplies.size() + fixture.state.bufferRefusalCount.sum() > 0);
+                cancelledReplies.addAll(fixture.heldReplies);
+                fixture.heldReplies.clear();
+                deliverReply(reply);
+                client.writeFrame(Http2FrameTypes.RST_STREAM, 0, otherId, new byte[4]);
+            }
+            fixture.heldReplies.addAll(cancelledReplies);
+            client.incrementWindow(streamId, 1 << 30);
+            assertThat(client.readResponse(streamId).trailers()).containsEntry("grpc-status", "0");
+        }
+        fixture.waitUntilIdle();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-waiting-results-discarded.md", message = "calls that ended before their deadline")
+    void callWaitsForABufferBesideManyWaitingInputs() throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
+            // 76 MiB of unread results and 18 MiB of inputs leave no room for a result of 4 MiB.
+            for (int count = 0; count < 19; count++) {
+                client.readData(client.sendInference(createRequest("expand", new byte[1])), 1);
+            }
+            fixture.holdsEveryModel = true;
+            for (int count = 0; count < 18; count++) {
+                client.sendInference(createRequest("expand", new byte[1 << 20]));
+            }
+            fixture.waitUntil("18 executions", () -> fixture.heldReplies.size() == 18);
+            for (int count = 0; count < 18; count++) {
+                deliverReply(fixture.heldReplies.remove());
+            }
+            assertThat(fixture.state.bufferRefusalCount.sum())
+                    .as("calls that ended before their deadline")
+                    .isZero();
+        }
+    }
+
+    @Test
     void callWithLargeInputsWaitsForABufferForItsResult() throws IOException {
         try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
             // These leave room for a binary INT16 tensor of 16 MiB, but not for its 48 MiB as JSON.

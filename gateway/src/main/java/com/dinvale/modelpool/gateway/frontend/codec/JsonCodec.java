@@ -444,6 +444,11 @@ public final class JsonCodec extends RequestCodec {
         batch.addRaw(input.getName(), dataType, shape, body, 0, body.readableBytes());
     }
 
+    @Override
+    public boolean requestsTextOutputs() {
+        return flaggedOutputs.isEmpty() ? !binaryByDefault : !flaggedOutputs.equals(binaryOutputs);
+    }
+
     private boolean isBinary(int outputIndex) {
         return flaggedOutputs.get(outputIndex) ? binaryOutputs.get(outputIndex) : binaryByDefault;
     }

@@ -97,6 +97,11 @@ public abstract class RequestCodec {
         return false;
     }
 
+    /** Whether the request asks for an output as text, which can take several times its size. */
+    public boolean requestsTextOutputs() {
+        return false;
+    }
+
     public final void setSignature(@Nullable ModelSignature signature) {
         this.signature = signature;
     }
