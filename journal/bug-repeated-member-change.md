@@ -6,4 +6,6 @@
 
 **Fix.** The handover records the request's hash. An identical request succeeds while the epoch that it began lasts. Accepting every request that is already in effect was rejected, because a misspelled `members remove` would succeed.
 
-**Test.** `MemberChangeTest.onlyTheChangeThatBeganTheEpochCanBeRepeated`.
+A later lead, that a second removal and addition of one member could be taken for a repetition, is refuted. Each of those requests begins an epoch, which ends the previous record, and one request cannot both remove and add an id.
+
+**Tests.** `MemberChangeTest.onlyTheChangeThatBeganTheEpochCanBeRepeated` and `secondRemovalAndAdditionOfAMemberIsNoRepetition`.

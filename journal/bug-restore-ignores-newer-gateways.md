@@ -17,7 +17,7 @@ The refusal names the branch that would continue and the holders of the other. I
 
 **Results**, one run each on real processes. At 8a5319f all three restores succeeded, and the revoked key got 200. Now all three are refused. With `--accept-lost-revocations`, the first continues from the newer gateways (401), and the second warns that it drops the worker's changes (200). The third succeeds without that option once the one gateway has an empty disk (401).
 
-**Cost.** Every forced restore takes at least 7 s. It needs `--accept-lost-revocations` also if the change that only a worker holds was never acknowledged or revoked nothing. A gateway whose changes a restore has dropped gets the new policy only from the leader.
+**Cost.** Every forced restore takes at least 7 s, so a partition of most gateways in that time now makes it answer 503. It needs `--accept-lost-revocations` also if the change that only a worker holds was never acknowledged or revoked nothing. A gateway whose changes a restore has dropped gets the new policy only from the leader.
 
 **Limit.** A node that does not dial the restoring controller in those 7 s is [not noticed](bug-rollback-after-gateway-restart.md). The gateway with the copy's disk [still stops the pool](bug-gateway-from-copy-stops-pool.md).
 

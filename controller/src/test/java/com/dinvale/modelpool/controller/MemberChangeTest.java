@@ -165,6 +165,22 @@ class MemberChangeTest {
     }
 
     @Test
+    void secondRemovalAndAdditionOfAMemberIsNoRepetition() {
+        group.createCluster(1, "a", "b");
+
+        for (int epoch = 1; epoch <= 4; epoch += 2) {
+            assertSuccess(group.changeMembers("a", List.of(), List.of("b")));
+            assertThat(group.getJson("a", "/v1/members").findValuesAsString("id"))
+                    .containsExactly("a");
+            assertThat(group.changeMembers("a", List.of("b"), List.of()).body()).contains("\"epoch\":" + (epoch + 1));
+            assertThat(group.getJson("a", "/v1/members").findValuesAsString("id"))
+                    .containsExactly("a", "b");
+        }
+
+        assertThat(group.changeMembers("a", List.of("b"), List.of("b")).body()).contains("already a member");
+    }
+
+    @Test
     void changeWithAnUnknownParameterIsRefused() {
         group.createCluster(1, "a");
         assertSuccess(group.sendRequest("a", "POST", "/v1/keys", "{\"name\":\"key\",\"models\":[\"*\"]}"));

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -202,10 +203,12 @@ public final class EpochOperations {
         return suspended;
     }
 
+    /** Includes those with an empty disk, which could otherwise start as fresh members. */
     private List<CompletableFuture<ByteString>> callOthers(Map<String, MemberStatus> statuses, PeerRequest.Kind kind) {
         return statuses.values().stream()
-                .filter(status -> status.hasGroup()
-                        && !status.getId().equals(supervisor.getStatus().getId()))
+                .filter(status ->
+                        (status.hasGroup() || (status.getStartToken() != 0 && RecoveryRule.hasUsableStorage(status)))
+                                && !status.getId().equals(supervisor.getStatus().getId()))
                 .map(status -> supervisor
                         .getNetwork()
                         .sendCall(status.getId(), PeerRequest.newBuilder().setKind(kind), RAFT.transferTimeout()))
@@ -240,13 +243,18 @@ public final class EpochOperations {
             directory.setMembers(Stream.concat(current.getMembersList().stream(), members.stream())
                     .toList());
             try {
-                checkSuccessor(
-                        current,
-                        members,
-                        pollUntil(
-                                RAFT.callTimeout(),
-                                statuses -> selectMissingIds(members, statuses).isEmpty()));
-                return createGroup(current.getEpoch() + 1, members);
+                Map<String, MemberStatus> statuses = pollUntil(
+                        RAFT.callTimeout(),
+                        answers -> selectMissingIds(members, answers).isEmpty());
+                checkSuccessor(current, members, statuses);
+                List<Long> tokens = members.stream()
+                        .map(member -> Objects.requireNonNull(statuses.get(member.getId()))
+                                .getStartToken())
+                        .toList();
+                // A member of an earlier release would not wait for the fresh ones.
+                return createGroup(current.getEpoch() + 1, members).toBuilder()
+                        .addAllStartTokens(tokens.contains(0L) ? List.of() : tokens)
+                        .build();
             } catch (RuntimeException e) {
                 directory.setMembers(supervisor.getStatus().getGroup().getMembersList());
                 throw e;

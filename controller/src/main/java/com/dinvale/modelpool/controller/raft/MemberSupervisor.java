@@ -68,6 +68,9 @@ public final class MemberSupervisor implements AutoCloseable {
     /** The Raft server is being started, so the others must count it as running. */
     private volatile boolean starting;
 
+    /** As {@code MemberStatus.start_token}. */
+    private volatile long startToken = drawStartToken();
+
     private volatile boolean restoring;
     /** The leader in the last poll, for a controller whose own Raft server is stopped. */
     private volatile String polledLeaderId = "";
@@ -107,6 +110,10 @@ public final class MemberSupervisor implements AutoCloseable {
         directory.setMembers(getStoredGroup().getMembersList());
     }
 
+    private static long drawStartToken() {
+        return new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    }
+
     public void start() {
         monitor.start();
         Thread thread = Thread.ofPlatform().name("supervisor").daemon().start(() -> {
@@ -138,6 +145,8 @@ public final class MemberSupervisor implements AutoCloseable {
     public MemberStatus getStatus() {
         // Read first, so that a status without it has the restore's epoch.
         boolean restoreActive = restoring;
+        // Read before the phase, so that a member that is starting is either fresh or running.
+        long token = startToken;
         RaftMember running = member;
         MemberStatus stored = storage.getStatus();
         MemberStatus.Builder status = running == null ? stored.toBuilder() : running.createStatus();
@@ -148,12 +157,18 @@ public final class MemberSupervisor implements AutoCloseable {
         if (starting || member != null) {
             status.setPhase(MemberStatus.Phase.RUNNING);
         }
+        String storageFailure = storage.reportFailure(unreachedCause);
+        if (!storageFailure.isEmpty()) {
+            // The others pass only over a member that is not fresh.
+            startToken = drawStartToken();
+        }
         return status.mergeFrom(identity)
+                .setStartToken(token)
                 .setEpochStarting(epochStarting)
                 .setHistoryVerified(status.getHistoryVerified() || (epochStarting && originVerified))
                 .setRestoring(restoreActive)
                 .addAllStopReports(stopReports.listReports())
-                .setStorageFailure(storage.reportFailure(unreachedCause))
+                .setStorageFailure(storageFailure)
                 .putAllPeerIncarnations(directory.getIncarnations())
                 .setNotReadyCause(getNotReadyCause())
                 .build();
@@ -310,6 +325,7 @@ public final class MemberSupervisor implements AutoCloseable {
         try {
             suspensionEndNanos = System.nanoTime() + RAFT.suspensionTimeout().toNanos();
             setWaitCause(RecoveryRule.RESTORE_CAUSE);
+            startToken = drawStartToken();
             stopMember();
         } catch (IOException e) {
             throw new OperationFailedException("cannot stop the Raft server: " + e, e);
@@ -429,6 +445,8 @@ public final class MemberSupervisor implements AutoCloseable {
         RecoveryRule.Decision decision =
                 RecoveryRule.decideStart(identity.getId(), origin.getGroup(), directory.getConfiguredIds(), statuses);
         setWaitCause(decision.cause());
+        long polledToken =
+                Objects.requireNonNull(statuses.get(identity.getId())).getStartToken();
         if (decision.action() == RecoveryRule.Action.START_AFTER_BARRIER && leader != null) {
             startAfterBarrier(origin, leader);
         } else if (decision.action() == RecoveryRule.Action.START && !storage.hasRecentFailure(pollNanos)) {
@@ -439,7 +457,9 @@ public final class MemberSupervisor implements AutoCloseable {
                             .anyMatch(status -> RecoveryRule.holdsGroup(status, origin.getGroup())
                                     && status.getEpochStarting()
                                     && status.getHistoryVerified()),
-                    () -> System.nanoTime() - pollNanos < RAFT.pollTimeout().toNanos());
+                    () -> startToken == polledToken
+                            && System.nanoTime() - pollNanos
+                                    < RAFT.pollTimeout().toNanos());
         } else if (!isMemberOf(origin.getGroup())) {
             offerOrigin(origin, statuses);
         } else if (origin.getGroup().equals(getStoredGroup())) {
@@ -491,11 +511,13 @@ public final class MemberSupervisor implements AutoCloseable {
                 .map(other -> statuses.get(other.getId()))
                 .filter(Objects::nonNull)
                 .toList();
-        if (answers.size() < group.getMembersCount() || RecoveryRule.hasGroupRun(group, statuses)) {
+        if (RecoveryRule.hasGroupRun(group, statuses)) {
             return;
         }
         for (MemberStatus status : answers) {
-            if (!RecoveryRule.holdsGroup(status, group) && RecoveryRule.hasUsableStorage(status)) {
+            if (!RecoveryRule.holdsGroup(status, group)
+                    && RecoveryRule.hasUsableStorage(status)
+                    && (answers.size() == group.getMembersCount() || RecoveryRule.isFresh(status, group))) {
                 Futures.awaitResult(network.sendCall(
                         status.getId(),
                         PeerRequest.newBuilder()
@@ -612,6 +634,7 @@ public final class MemberSupervisor implements AutoCloseable {
                 return;
             }
             hasStarted = true;
+            startToken = drawStartToken();
             barrierIndex = barrier;
             catchUpStartNanos = System.nanoTime();
             member = new RaftMember(identity.getId(), requireStorage(), network, monitor, historyVerified);

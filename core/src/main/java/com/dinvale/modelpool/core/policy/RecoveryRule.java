@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The list of members is itself on that disk, and may be of an earlier epoch. So the second way also needs an answer
  * from every configured peer, unless a running process has just seen the epoch being created.
  *
+ * <p>A process that is older than its group, and has not run in it, has forgotten nothing. Such a <em>fresh</em> member
+ * starts without the absent ones, like one that resumes from a pause. So the second way waits until no member is fresh.
+ *
  * <p>A member that cannot use its disk is passed over, unless its log is known to be newer than all others.
  */
 public final class RecoveryRule {
@@ -66,6 +69,11 @@ public final class RecoveryRule {
     /** Returns whether {@code group} may have run. */
     public static boolean hasGroupRun(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
         return statuses.values().stream().anyMatch(status -> holdsGroup(status, group) && hasHistory(status));
+    }
+
+    /** Returns whether no process with the id of {@code status} can have run in {@code group}. Once false, it stays so. */
+    public static boolean isFresh(MemberStatus status, RaftGroupSpec group) {
+        return group.getStartTokensList().contains(status.getStartToken());
     }
 
     public static boolean hasUsableStorage(MemberStatus status) {
@@ -145,6 +153,13 @@ public final class RecoveryRule {
             return new Decision(
                     Action.START_AFTER_BARRIER, "waiting for the running members to commit a barrier entry");
         }
+        List<String> freshIds = answers.stream()
+                .filter(status -> isFresh(status, group))
+                .map(MemberStatus::getId)
+                .toList();
+        if (freshIds.contains(selfId) && (hasGroupRun(group, statuses) || isStoredByAnswers(group, answers))) {
+            return new Decision(Action.START, "it has been up since before epoch " + group.getEpoch());
+        }
         if (answers.stream().anyMatch(MemberStatus::getForeign)) {
             return new Decision(Action.WAIT, "no majority is running" + describeFailures(answers));
         }
@@ -170,7 +185,17 @@ public final class RecoveryRule {
                             + "; start them, or remove them from --peers if they are gone for good"
                             + describeFailures(statuses.values()));
         }
-        return decideFirstStart(selfId, group, answers, statuses);
+        Decision decision = decideFirstStart(selfId, group, answers, statuses);
+        return decision.action() == Action.START && !freshIds.isEmpty()
+                ? new Decision(Action.WAIT, "waiting for " + freshIds + " to start epoch " + group.getEpoch())
+                : decision;
+    }
+
+    /** Once the group has run, a member that has not stored it counts as one that has lost its log. */
+    private static boolean isStoredByAnswers(RaftGroupSpec group, List<MemberStatus> answers) {
+        List<MemberStatus> usable =
+                answers.stream().filter(RecoveryRule::hasUsableStorage).toList();
+        return usable.size() >= getMajority(group) && usable.stream().allMatch(status -> holdsGroup(status, group));
     }
 
     private static boolean hasKnownGroup(@Nullable MemberStatus status) {

@@ -201,16 +201,60 @@ class RecoveryRuleTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-crash-during-member-change.md", message = "decision in a new epoch")
     void newEpochStartsWithoutAMemberThatHasCrashed() {
-        RaftGroupSpec group = createGroup(3);
+        RaftGroupSpec group = createGroup(3).toBuilder()
+                .addAllStartTokens(List.of(10L, 11L, 12L))
+                .build();
         MemberStatus.Builder status = MemberStatus.newBuilder().setGroup(group).setEpochStarting(true);
         Map<String, MemberStatus> statuses = Map.of(
-                "c0", status.setId("c0").build(), "c1", status.setId("c1").build());
+                "c0",
+                status.setId("c0").setStartToken(10).build(),
+                "c1",
+                status.setId("c1").setStartToken(11).build());
 
         assertThat(RecoveryRule.decideStart("c0", group, Set.of(), statuses).action())
                 .as("decision in a new epoch")
                 .isEqualTo(Action.START);
+    }
+
+    /** Otherwise c1, whose disk may be old, could elect a leader with c2 while c0 is cut off. */
+    @Test
+    void restartedMemberWaitsForAFreshOneAndForAnAbsentOne() {
+        RaftGroupSpec group = createGroup(3).toBuilder()
+                .addAllStartTokens(List.of(10L, 11L, 12L))
+                .build();
+        MemberStatus restarted = MemberStatus.newBuilder()
+                .setGroup(group)
+                .setId("c1")
+                .setStartToken(21)
+                .build();
+        MemberStatus fresh = restarted.toBuilder().setId("c2").setStartToken(12).build();
+        MemberStatus running = restarted.toBuilder()
+                .setId("c0")
+                .setStartToken(20)
+                .setPhase(Phase.RUNNING)
+                .setLastTerm(1)
+                .build();
+
+        assertWaits("c1", group, Map.of("c0", running, "c1", restarted, "c2", fresh), "waiting for [c2] to start");
+        assertWaits("c1", group, Map.of("c1", restarted, "c2", fresh), "[c0] may hold the only copy");
+    }
+
+    @Test
+    void freshMemberWaitsUntilTheOthersThatAnswerHaveStoredTheGroup() {
+        RaftGroupSpec group = createGroup(3).toBuilder()
+                .addAllStartTokens(List.of(10L, 11L, 12L))
+                .build();
+        MemberStatus fresh = MemberStatus.newBuilder()
+                .setGroup(group)
+                .setId("c0")
+                .setStartToken(10)
+                .build();
+        MemberStatus empty =
+                MemberStatus.newBuilder().setId("c1").setStartToken(11).build();
+
+        assertWaits("c0", group, Map.of("c0", fresh), "no majority is running");
+        assertWaits("c0", group, Map.of("c0", fresh, "c1", empty), "no majority is running");
     }
 
     @Test
