@@ -240,8 +240,10 @@ final class Attempt<P> {
         if (stalled) {
             if (progress != null && progress.getWaiting()) {
                 model.recordStarvation(probedNanos);
+                markOverdue();
+            } else {
+                awaitCrashReport();
             }
-            markOverdue();
             return;
         }
         setTimeout(
@@ -274,7 +276,17 @@ final class Attempt<P> {
     private void onSilence() {
         recordPace(Pace.STALLED);
         replica.health.markSuspect();
-        markOverdue();
+        awaitCrashReport();
+    }
+
+    /** Until its worker reports it, a replica that the inputs have crashed looks stalled. */
+    private void awaitCrashReport() {
+        long delayNanos = model.getHedgeDelayNanos(stopNanos - model.gateway.scheduler.getNanos());
+        if (delayNanos > 0) {
+            setTimeout(delayNanos, this::markOverdue);
+        } else {
+            markOverdue();
+        }
     }
 
     private void markOverdue() {

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that never end, or that crash the model. */
 class PoisonRequestTest {
@@ -164,6 +165,42 @@ class PoisonRequestTest {
         pool.clock.advanceBy(SECOND);
 
         assertThat(later.getStatus()).isEqualTo("OK");
+    }
+
+    private void addCriticalReplicas(int replicaCount) {
+        pool.addModel("model", Priority.CRITICAL, 5000);
+        IntStream.range(0, replicaCount)
+                .forEach(_ -> pool.addWorker(1).addReplica("model", 1, 0, () -> 20 * MILLISECOND));
+        pool.clock.advanceBy(SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void inputWithSlackIsNotHedgedBeforeItsCrashIsReported(int replicaCount) {
+        addCriticalReplicas(replicaCount);
+        pool.crashCause = ReplicaCrash.Cause.FATAL_SIGNAL;
+        pool.crashDelayNanos = 200 * MILLISECOND;
+        pool.workers.forEach(worker -> worker.processes.getFirst().probeNanos = SECOND);
+
+        Request request = pool.sendCrashingRequest(0, "model");
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(request.getStatus()).isEqualTo("MODEL_FAILED");
+        assertThat(request.executionCount).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"180, 60", "1000, 150", "5000, 310"})
+    void hedgeWaitsOnlyForASmallPartOfTheCallersTimeout(long timeoutMillis, long expectedMillis) {
+        addCriticalReplicas(2);
+        pool.workers.forEach(worker -> worker.processes.getFirst().probeNanos = SECOND);
+
+        Request request = pool.new Request("model", "", timeoutMillis * MILLISECOND);
+        request.serviceNanos = SECOND;
+        pool.gateways.getFirst().router.startCall(request);
+        pool.clock.advanceBy(expectedMillis * MILLISECOND);
+
+        assertThat(request.executionCount).isEqualTo(2);
     }
 
     @Test

@@ -109,6 +109,18 @@ public final class ModelContext {
         return isCritical() ? 0 : policy.getDeadlineNanos() / THRESHOLDS.toleranceDivisor();
     }
 
+    /**
+     * Returns how long a critical model's hedge waits for the report of a crash, which its inputs would repeat. It is a
+     * small part of the slack in {@code remainingNanos}, and 0 if that is short. Other models' timeouts allow for a report.
+     */
+    public long getHedgeDelayNanos(long remainingNanos) {
+        // The hedge may wait for one execution, and may need a hedge itself.
+        long slackNanos = remainingNanos - 3 * serviceTime.getUpperBoundNanos() - THRESHOLDS.maxDetectionNanos();
+        return isCritical()
+                ? Math.clamp(slackNanos / THRESHOLDS.criticalReplyDivisor(), 0, THRESHOLDS.maxDetectionNanos())
+                : 0;
+    }
+
     /** Returns the part of the tolerance that is added to each timeout, which saves probes. */
     public long getDetectionNanos() {
         return Math.min(getToleranceNanos() / THRESHOLDS.toleranceDivisor(), THRESHOLDS.maxDetectionNanos());
