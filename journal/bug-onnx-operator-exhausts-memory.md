@@ -14,8 +14,21 @@ Found by a model-run black-box test of data paths: five batches of 100,000 rows 
 
 With only the first three, 15 replicas crashed for 60 batches, and with all of them 2 for 48.
 
-**Still open.** The JVM and the operator share one limit and one allocator. If the JVM allocates between an operator's failed allocation and its first `free`, or ONNX Runtime fails to allocate where it catches nothing, as in those two crashes, the process ends. Only a separate process for ONNX Runtime would avoid the first. No test shows either every time.
+The JVM and the operator share one limit and one allocator, so the process still ended if the JVM allocated at the moment of exhaustion: for a compilation, or for a garbage collection that other requests had caused.
 
-**Cost.** A request that has used the reserve now fails even if its last operator succeeds.
+**Stopping the operator.** When `MemoryMonitor` stops a request, `AllocationHook` now redirects the C++ library's pointer to `malloc` to an upcall. After 1 MiB or 512 further allocations of that request's thread, the upcall restores the pointer and returns null once. `operator new` throws, and both the unwinding and the JVM have the reserve.
 
-**Tests.** `ContainmentTest` of the worker: `operatorThatExhaustsTheMemoryFailsOnlyItsRequest` and `outputWhoseShapeExceedsTheHeapIsRefused`. The rows between them depend on timing, and were checked only with the black-box case.
+With fresh replicas of 64 MiB for every four `ZipMap` batches, and small requests beside them, 2 replicas crashed for 40 batches before, and none for 240 afterwards. In the 140 of those for which it was logged, no allocation reached the limit. With three batches at once on four slots, 4 crashed in 30 rounds before, and none afterwards.
+
+| Option | Why not |
+|---|---|
+| A permanent upcall, which needs no monitor | It slows every allocation, and a starved thread in Java code would delay the other requests' safepoints |
+| A `new_handler` | It runs only once the memory is exhausted |
+| A glibc arena reserved for the JVM | After a failure, glibc moves a thread to any other arena |
+| No compilation during a request | The two crashes above were in the collector |
+
+**Still open.** The monitor must get a CPU before the operator has used 20 MiB of the reserve, which takes tens of milliseconds. Otherwise, and for a second request that exhausts the memory meanwhile, only the fixes in the first table apply. No test shows that every time.
+
+**Cost.** A request that has used the reserve now fails even if its last operator succeeds. Linking the upcall adds 17 to 33 ms to the start of an ONNX process without an ahead-of-time cache.
+
+**Tests.** `AllocationHookTest`, and `ContainmentTest` of the worker: `operatorIsStoppedBeforeItReachesTheLimit`, `operatorThatExhaustsTheMemoryFailsOnlyItsRequest` and `outputWhoseShapeExceedsTheHeapIsRefused`. The other rows of the first table depend on timing, and were checked only with the black-box case.

@@ -4,7 +4,7 @@ import com.dinvale.modelpool.api.Libc;
 import java.lang.foreign.MemorySegment;
 
 /**
- * An untouched mapping that counts towards {@code RLIMIT_DATA}. An operator cannot be stopped, so it may allocate up to
+ * An untouched mapping that counts towards {@code RLIMIT_DATA}. An operator that is stopped late may allocate up to
  * that limit. Releasing the mapping then gives the JVM the memory to report the failure. Thread-safe.
  */
 final class MemoryBallast {

@@ -26,6 +26,7 @@ final class MemoryMonitor {
     final class Registration implements AutoCloseable {
         private final Runnable stopAction;
         private final int threadId;
+        private final Thread thread = Thread.currentThread();
         private final long initialFaultCount = PageFaults.countForCurrentThread();
         private volatile boolean exceeded;
         private volatile boolean closed;
@@ -56,6 +57,9 @@ final class MemoryMonitor {
             synchronized (MemoryMonitor.this) {
                 requests.remove(this);
                 closed = true;
+            }
+            if (exceeded) {
+                AllocationHook.cancelFailure();
             }
         }
     }
@@ -131,6 +135,7 @@ final class MemoryMonitor {
     private synchronized void stopRequest(Registration request) {
         if (requests.contains(request)) {
             request.exceeded = true;
+            AllocationHook.failAllocation(request.thread);
             MemoryBallast.acquireLargestBallast();
             request.stopAction.run();
         }

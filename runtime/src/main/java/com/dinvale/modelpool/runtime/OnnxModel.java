@@ -55,6 +55,7 @@ final class OnnxModel implements Model {
         } catch (OutOfMemoryError expected) {
             // No machine has this much memory.
         }
+        AllocationHook.warmUp();
         MemoryBallast.acquireBallast();
     }
 

@@ -288,7 +288,7 @@ class ContainmentTest {
     @Test
     void operatorThatExhaustsTheMemoryFailsOnlyItsRequest() throws IOException {
         worker.close();
-        // A compilation at that very moment still ends the process: journal/bug-onnx-operator-exhausts-memory.md.
+        // If the monitor is late, a compilation can end the process: journal/bug-onnx-operator-exhausts-memory.md.
         worker = new WorkerFixture(directory, 1, CpuIsolation.Mode.NICE, List.of("-Xint"), null);
         worker.loadModel(WorkerFixture.createModel("copies", OnnxModels.writeTextCopies(directory.resolve("copies")))
                 .setRuntime("onnx")
@@ -300,6 +300,38 @@ class ContainmentTest {
 
         assertThat(reply.message().getCompleted().getErrorMessage())
                 .isEqualTo("the request needs more than the model's memory of 32MiB");
+    }
+
+    @Test
+    void operatorIsStoppedBeforeItReachesTheLimit() throws IOException {
+        // On busy CPUs the monitor can be late. An operator that is not stopped reaches the limit in every process.
+        long expectedBytes = 8 << 20;
+        long unusedBytes = 0;
+        for (int count = 0; count < 20 && unusedBytes < expectedBytes; count++) {
+            worker.close();
+            worker = new WorkerFixture(Files.createDirectory(directory.resolve("worker-" + count)), 1);
+            unusedBytes = measureUnusedBytesAtExhaustion();
+        }
+
+        assertThat(unusedBytes).isGreaterThanOrEqualTo(expectedBytes);
+    }
+
+    /** Returns how far an operator that needs too much memory has stayed below the limit, or 0 after a crash. */
+    private long measureUnusedBytesAtExhaustion() throws IOException {
+        worker.loadModel(WorkerFixture.createModel("copies", OnnxModels.writeTextCopies(directory.resolve("copies")))
+                .setRuntime("onnx")
+                .setMemoryBytes(32 << 20));
+        long pid = worker.listProcesses().getFirst().pid();
+        String status = ProcessTree.readFile(pid, "status");
+        long maxResidentBytes = ProcessTree.parseBytes(status, "VmRSS")
+                + readDataLimitBytes()
+                - ProcessTree.parseBytes(status, "VmData");
+
+        worker.sendRequest("copies", Tensor.createBytes("text", "x".repeat(20).getBytes(UTF_8)), createShape(1600))
+                .join();
+
+        long peakBytes = ProcessTree.parseBytes(ProcessTree.readFile(pid, "status"), "VmHWM");
+        return peakBytes == 0 ? 0 : maxResidentBytes - peakBytes;
     }
 
     @Test
