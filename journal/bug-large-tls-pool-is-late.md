@@ -9,5 +9,5 @@
 **Fix:** Open; the run needs separate machines, and was not repeated. Replicas that share processors were since found to be overloaded by their own hedges
 (bug-hedges-overload-shared-processors.md), but this run's models slept instead of computing, so that is unlikely to be its cause.
 
-**Test:** None shows it, because virtual time charges nothing for TLS or messages. Gateway stalls alone do not reproduce the refusals: 40 gateways that each stall for a fifth of the time,
+**Test:** None shows it. The real run needs about 900 cores, and virtual time charges nothing for TLS or messages; without a known cause, a simulated cost would only be raised until the test fails. Gateway stalls alone do not reproduce the refusals: 40 gateways that each stall for a fifth of the time,
 for up to 50, 100, 190 or 300 ms, refuse none of 300,000 requests (`QuotaOverdraftTest.frequentStallsOfManyGatewaysRefuseNoCriticalRequestWithinTheQuota`).

@@ -23,4 +23,16 @@ The first two are at their floor, so only cheaper starts and copies, prefetching
 With requests three or five times as slow beside a load, the small models' failures fell only from 235 to 218, from 737 to 660 and from 648 to 537, because their new replicas must load too.
 It would also undo the [protection against stalls](placement-demand.md#what-a-stall-did).
 
-**Test:** `SlowLoadsTest`. Two tests check the floors, and three are expected to fail. It takes the measured costs as inputs, and does not show the missed receipts.
+**Test:** `SlowLoadsTest`. Two tests check the floors, and three are expected to fail. It takes the measured costs as inputs.
+
+**No test shows the missed receipts**, because the measured conditions do not cause them in virtual time. With 3,000 receipts/s, and 40 of their 160 workers silent for 0.5 s before
+their links close, none misses (`MonthEndTest.receiptsAreInTimeWhenAQuarterOfTheirWorkersFallSilentAndThenExit`). So the detection of silent workers is not the cause by itself. Exponential delays of every
+message during the 0.35 s of the exits stood for the lack of CPU time:
+
+| Mean delay, ms | Receipts sent 50 to 200 ms after the kill that take over 70 ms | Missed in that second |
+|---|---|---|
+| 10 | 14% | 0.13% |
+| 15 | 38% | 0.07% |
+| 20 | 64%, [as measured](start-permits.md) | 0.16% |
+
+In the dense run that missed over 1%, the hypervisor also withheld 1.6 cores on average. A test with a delay that is raised until it fails would show only that input.

@@ -16,3 +16,4 @@ cancellation, so all of another caller's requests failed. The trials' timeouts a
 gets `DEADLINE` instead of `NO_CAPACITY`.
 
 **Test:** `AdmissionTest.shortRequestsAreAdmittedAlthoughTheMeanExceedsTheirTimeout` and the two tests of trials that time out.
+`shortRequestsAreAdmittedInTheirFirstSecond` and `shortRequestsAreAdmittedAfterATrialHasTimedOut` are expected to fail.

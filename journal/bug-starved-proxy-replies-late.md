@@ -8,4 +8,4 @@
 
 **No fix is possible.** The proxy's deadline starts when it reads a request's headers, and in TCP those follow every earlier byte. It cannot refuse what it has no CPU time to read. A smaller window would only move the queue into the client.
 
-**Test.** None; it was measured.
+**Test.** `StarvedProxyTest` is expected to fail. It stops a proxy for the first 3 s of a request's timeout of 4 s, and the fallback takes 7 s. That milder case is not covered by the argument above, since the proxy runs when the reply is due. It would need the kernel's receive timestamps, and was not attempted.

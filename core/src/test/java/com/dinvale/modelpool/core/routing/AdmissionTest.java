@@ -501,12 +501,20 @@ class AdmissionTest {
 
     /** Sends 50 requests/s with a timeout of 200 ms for 10 s, while another caller always has one of 1 s running. */
     private List<Request> sendShortTimeoutsBesideLongRequests(long serviceMillis) {
+        startLongRequests();
+        return sendShortTimeouts(500, serviceMillis);
+    }
+
+    private void startLongRequests() {
         pool.addModel("model", Priority.STANDARD, 5000);
         addReplicas(4, 1000);
         pool.clock.scheduleRepeating(900 * MILLISECOND, () -> pool.sendRequest(0, "model"));
         pool.clock.advanceBy(40 * SECOND);
+    }
+
+    private List<Request> sendShortTimeouts(int requestCount, long serviceMillis) {
         List<Request> requests = new ArrayList<>();
-        while (requests.size() < 500) {
+        while (requests.size() < requestCount) {
             requests.add(pool.sendRequest(0, "model", "", 200 * MILLISECOND));
             requests.getLast().serviceNanos = serviceMillis * MILLISECOND;
             pool.clock.advanceBy(20 * MILLISECOND);
@@ -518,6 +526,26 @@ class AdmissionTest {
     @Test
     void shortRequestsAreAdmittedAlthoughTheMeanExceedsTheirTimeout() {
         assertThat(sendShortTimeoutsBesideLongRequests(1).subList(50, 500)).allMatch(Request::hasResult);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-long-requests-refuse-short-ones.md", message = "refusals in the first second")
+    void shortRequestsAreAdmittedInTheirFirstSecond() {
+        assertThat(sendShortTimeoutsBesideLongRequests(1).subList(0, 50))
+                .extracting(Request::getStatus)
+                .as("refusals in the first second")
+                .doesNotContain("NO_CAPACITY");
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-long-requests-refuse-short-ones.md", message = "refusals after a trial's timeout")
+    void shortRequestsAreAdmittedAfterATrialHasTimedOut() {
+        startLongRequests();
+        assertThat(sendShortTimeouts(60, 1000)).extracting(Request::getStatus).containsOnlyOnce("DEADLINE");
+        assertThat(sendShortTimeouts(250, 1).subList(60, 250))
+                .extracting(Request::getStatus)
+                .as("refusals after a trial's timeout")
+                .doesNotContain("NO_CAPACITY");
     }
 
     @Test

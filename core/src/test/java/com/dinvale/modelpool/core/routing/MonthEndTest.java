@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.api.proto.Priority;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,6 +34,25 @@ class MonthEndTest {
                 worker.addReplica("small-" + smallIndex++ % SMALL_MODEL_COUNT, 0, share, () -> 20 * MILLISECOND);
             }
         }
+    }
+
+    /** A killed worker's sockets can close late: journal/bug-loads-delay-recovery.md. */
+    @Test
+    void receiptsAreInTimeWhenAQuarterOfTheirWorkersFallSilentAndThenExit() {
+        pool.addModel("receipt", Priority.CRITICAL, 180);
+        for (int index = 0; index < 160; index++) {
+            pool.addWorker(2).addReplica("receipt", 1, 0, () -> 30 * MILLISECOND);
+        }
+        pool.clock.advanceBy(10 * MILLISECOND);
+        VirtualTraffic receipts = new VirtualTraffic(pool, "receipt", 3000, 1, 0, 1, 2, 3);
+        pool.clock.advanceBy(FAULT_SECOND * SECOND);
+        List<VirtualPool.Worker> failing = pool.workers.subList(0, 40);
+        failing.forEach(worker -> worker.setPaused(true));
+        pool.clock.advanceBy(500 * MILLISECOND);
+        failing.forEach(VirtualPool.Worker::kill);
+        pool.clock.advanceBy(2 * SECOND);
+
+        assertThat(receipts.getSuccessRatio(FAULT_SECOND, FAULT_SECOND + 1)).isEqualTo(1);
     }
 
     /** Four workers with exclusive slots and six others pause. */

@@ -12,6 +12,7 @@ import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
@@ -179,6 +180,26 @@ class LinkTest {
         issue("new", NodeRole.WORKER, "server");
         dialUntilOpened(client, address);
         assertThat(server.opened.get()).isNotNull();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-leaked-node-key.md", message = "the link of the untrusted certificate is closed")
+    void removalOfAnAuthorityClosesTheLinksOfItsCertificates() throws Exception {
+        Security worker = issue("old", NodeRole.WORKER, "server");
+        Address address = listen(worker);
+        Security leaked = issue("old", NodeRole.GATEWAY, "client");
+        Link<GatewayMessage> link = dial(leaked, address).opened.get();
+        Channel accepted = server.opened.get().getChannel();
+        issue("new", NodeRole.WORKER, "server");
+        worker.getCredentials().reloadChangedFiles();
+        var later = dial(leaked, address);
+        later.closed.get();
+        assertThat(later.opened).isNotDone();
+
+        loop.execute(() -> link.send(createMessage(1)));
+        assertThat(accepted.closeFuture().await(2, TimeUnit.SECONDS))
+                .as("the link of the untrusted certificate is closed")
+                .isTrue();
     }
 
     @Test
