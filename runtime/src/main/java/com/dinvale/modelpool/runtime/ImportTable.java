@@ -31,13 +31,13 @@ final class ImportTable {
             valuesByTag.put(readWord(dynamicSection, index), readWord(dynamicSection, index + 1));
         }
         long baseAddress = readWord(linkMap, 0);
-        MemorySegment relocations = OrtLibrary.viewMemory(
-                valuesByTag.getOrDefault(DT_JMPREL, 0L), valuesByTag.getOrDefault(DT_PLTRELSZ, 0L));
+        MemorySegment relocations =
+                viewMemory(valuesByTag.getOrDefault(DT_JMPREL, 0L), valuesByTag.getOrDefault(DT_PLTRELSZ, 0L));
         List<MemorySegment> pointers = new ArrayList<>();
         for (long offset = 0; offset < relocations.byteSize(); offset += RELOCATION_BYTES) {
             long address = baseAddress + relocations.get(JAVA_LONG, offset);
             if (readWord(address, 0) == callee.address() && tryMakeWritable(address)) {
-                pointers.add(OrtLibrary.viewMemory(address, Long.BYTES));
+                pointers.add(viewMemory(address, Long.BYTES));
             }
         }
         return pointers;
@@ -62,7 +62,12 @@ final class ImportTable {
                 == 0;
     }
 
+    @SuppressWarnings("restricted")
+    private static MemorySegment viewMemory(long address, long byteCount) {
+        return MemorySegment.ofAddress(address).reinterpret(byteCount);
+    }
+
     private static long readWord(long address, long index) {
-        return OrtLibrary.viewMemory(address + index * Long.BYTES, Long.BYTES).get(JAVA_LONG, 0);
+        return viewMemory(address + index * Long.BYTES, Long.BYTES).get(JAVA_LONG, 0);
     }
 }
