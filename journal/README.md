@@ -3,8 +3,8 @@
 One entry for each design decision: the problem, the options with their figures, and what failed. An entry describes the code
 of its time; within a row, later entries replace earlier ones where they differ.
 
-Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, the fix or the failed attempts, and its test. The
-[known issues](../README.md#known-issues) link to the open ones.
+Each bug has a file `bugs/NAME.md`: who found it, how it showed, its cause, the fix or the failed attempts, and its test. The
+[known issues](../docs/known-issues.md) link to the open ones.
 
 | Subject | Entries |
 |---|---|

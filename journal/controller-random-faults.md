@@ -35,7 +35,7 @@ I had assumed that random saved disks would reach the last fault. They rarely do
 
 The hour at 1688250 predates `StopReports`. Another run ended after 8 minutes through the harness, which copied a data directory that did not exist yet.
 
-At a load average of 120, one forced restore was refused although all three members ran, and succeeded when repeated. A status poll that exceeded its 1 s would explain it; I did not confirm that. Polls are now repeated (`bug-failed-restore-effects.md`), and none of the 14 forced epochs at 1688250 was refused.
+At a load average of 120, one forced restore was refused although all three members ran, and succeeded when repeated. A status poll that exceeded its 1 s would explain it; I did not confirm that. Polls are now repeated (`bugs/failed-restore-effects.md`), and none of the 14 forced epochs at 1688250 was refused.
 
 To repeat the hour:
 

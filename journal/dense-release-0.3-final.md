@@ -64,7 +64,7 @@ What the timelines show:
 - gRPC, seed 1: at least 11 cores were stolen in each of the first 30 seconds, and receipts failed from second 0. P1 counts 59 requests without a
   terminal reply. The first was sent in the warm-up, and the generator ended it after 5.2 s. Whether those replies were late or lost was not traced.
   They were probably late. At 8b02d30b, a gateway was stopped for 97 of every 100 ms for 20 s, under gRPC receipts of up to 1 MB. All 3,444 had a reply, 511
-  of them after more than the generator's 5.18 s, [as at a starved proxy](bug-starved-proxy-replies-late.md). At 0795c87d, this scenario and seed held P1 for 17,329 requests at scale 0.02.
+  of them after more than the generator's 5.18 s, [as at a starved proxy](bugs/starved-proxy-replies-late.md). At 0795c87d, this scenario and seed held P1 for 17,329 requests at scale 0.02.
 - REST, seed 1: receipts first failed in second 6, when the stolen cores rose from 3 to 11. Of 8,350 quota refusals, 907 took over 100 ms (P3).
 - `gateway-faults`, seed 1: receipts failed from second 0, with 5 cores stolen, and long before the first gateway fault in second 28.
 - gRPC, seed 2: the p99 was first infinite in second 26, just after the stolen cores had risen from 5 to 10.

@@ -242,4 +242,4 @@ measured. `ConnectionPlacementTest.largeBodyIsAcknowledgedWithoutDelay` checks t
   have lost requests in a healthy pool. Connections are now retired when another gateway starts, and otherwise after 30 minutes.
 - An early refusal ends with RST_STREAM, and Netty closes a connection after 200 of those in 30 s if its builder takes it for
   a server, as it does when given its own `Http2Connection`. The new Java client lost calls that way; that of 0.2.1 does not.
-- Closing a listener resets the connections in its backlog. `IP_MINTTL` makes the kernel drop new SYNs first, at that time [for 2 ms](bug-drain-loses-new-connection.md).
+- Closing a listener resets the connections in its backlog. `IP_MINTTL` makes the kernel drop new SYNs first, at that time [for 2 ms](bugs/drain-loses-new-connection.md).

@@ -26,7 +26,7 @@ search of all reachable layouts. The first version failed in 8 of 2,500 seeds:
 |---|---|---|
 | 1 | A replica on the drained worker counted as a replacement | Fixed |
 | 3 | The check counted replicas beyond a lowered `max_replicas` | Fixed |
-| 4 | [The chain is beyond the search](bug-long-chain-of-moves-not-found.md) | Open |
+| 4 | [The chain is beyond the search](bugs/long-chain-of-moves-not-found.md) | Open |
 
 With 4,000 nearly full workers of which a quarter is killed, the first version took up to 1.8 s for a round, because sorting
 was not counted as visits. With that counted and 40,000 visits, repacking took at most 93 ms of such a round, and 360 ms in a

@@ -45,7 +45,7 @@ is incomplete at the deadline is now refused, by a timer of its own; a sweep eve
 
 At 0795c87d, one run at scale 0.02 on 3 CPUs gave each of 22,077 requests one reply, and none of 415 quota refusals was slow. Its CPUs were saturated
 after the worker's death and the gateway's pause: 115 of 6,050 receipts failed, which violates P2 and P6. That load is too small to reach the former limit
-on stream resets, so that cause of the slow refusals stays inferred. Unread bodies were [confirmed](bug-starved-proxy-replies-late.md) as a cause of late replies.
+on stream resets, so that cause of the slow refusals stays inferred. Unread bodies were [confirmed](bugs/starved-proxy-replies-late.md) as a cause of late replies.
 
 ### What the worst seconds consist of
 

@@ -33,7 +33,7 @@ never sees a new replica without the routing that limits it.
 ## Stored data without records
 
 `InitialRecord` takes the active version as proven if it alone has ready replicas, or if the history shows a return to the oldest digest. With no replica, a halted and a completed rollout look alike,
-so [the earlier versions are verified](bug-upgrade-revives-halted-digest.md), and the last good one serves if the active one halts.
+so [the earlier versions are verified](bugs/upgrade-revives-halted-digest.md), and the last good one serves if the active one halts.
 
 ## Tests
 

@@ -14,7 +14,7 @@ At 076773d, the 39 test classes that had changed since, except system tests, pas
 
 | Failure | What was run | What remains |
 |---|---|---|
-| [One dense `policy-change` run collapsed](stall-recovery.md#a-stall-of-the-whole-machine), seed 3 | Nothing new; it needs the whole machine. Four earlier repetitions passed, and a forced stall gave the same signature | Unexplained: only its summary was kept. One effect of a stall, [needless replicas](bug-late-reports-taken-for-surge.md), is fixed |
+| [One dense `policy-change` run collapsed](stall-recovery.md#a-stall-of-the-whole-machine), seed 3 | Nothing new; it needs the whole machine. Four earlier repetitions passed, and a forced stall gave the same signature | Unexplained: only its summary was kept. One effect of a stall, [needless replicas](bugs/late-reports-taken-for-surge.md), is fixed |
 | [Black-box runs on a busy machine had late replies](independent-check.md#runs) | Nothing new; they need 10 CPUs. Seeds 23 and 24, which failed in runs 16, 20 and 21, passed on a quiet machine as runs 24 and 25 | Seeds 26, 27 and 37 of `run.py` and seed 1 of `deployed.py` were not repeated. The generator's lag does not cover every late reply of runs 21 and 22 |
 | [`smoke` violated promises on two cores](benchmark-harness.md#two-cores) | Eight earlier repetitions passed | The one violation of P6 beside other load is unexplained. On up to four CPUs, `bench` and `demo` still use only C1 |
 | The receipt p99 rises in single seconds, most often in [second 0](dense-release-0.3-final.md) | Only the source was read. `LocalRun.driveCluster` starts its CPU, resource and store samplers in the generator's process after the warm-up, so their code first runs around second 0 | That is a candidate, not a measured cause. It cannot explain later seconds |
@@ -25,7 +25,7 @@ At 076773d, the 39 test classes that had changed since, except system tests, pas
 
 | Test | Now |
 |---|---|
-| `QuotaAccuracyTest` | The distant gateway has its limit of 3 points again, and all but seven experiments that of 0.1. An expected failure demands 0.1 of [those seven](bug-distant-gateways-refuse-within-quota.md) |
+| `QuotaAccuracyTest` | The distant gateway has its limit of 3 points again, and all but seven experiments that of 0.1. An expected failure demands 0.1 of [those seven](bugs/distant-gateways-refuse-within-quota.md) |
 | `QuotaLoanTest` | Four of five rates have 0.1 again; an expected failure demands it of the fifth |
 | `PlannerDemandTest` | 1 s again on a machine with idle CPUs. The case with 1.25 s simulates a machine that starts only 80 processes per second |
 | `PlannerPropertyTest` | It accepts a `blocked` rollout only if no worker has room for the new version |

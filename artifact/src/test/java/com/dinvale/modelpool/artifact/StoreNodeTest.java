@@ -278,7 +278,7 @@ class StoreNodeTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-store-lost-disk.md", message = "the pushed artifact")
+    @ExpectedFailure(journal = "store-lost-disk.md", message = "the pushed artifact")
     void artifactThatNoWorkerHasSurvivesALostDisk() throws IOException {
         fleet.stopStore();
         Files.move(fleet.directory.resolve("store"), fleet.directory.resolve("lost"));

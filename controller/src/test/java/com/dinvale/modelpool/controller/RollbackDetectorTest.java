@@ -137,9 +137,7 @@ class RollbackDetectorTest {
     }
 
     @Test
-    @ExpectedFailure(
-            journal = "bug-rollback-after-gateway-restart.md",
-            message = "the cause for which the leader stops")
+    @ExpectedFailure(journal = "rollback-after-gateway-restart.md", message = "the cause for which the leader stops")
     void rollbackIsNoticedAlsoIfEveryNodeHasLostTheChange() {
         // Revision 6 was acknowledged. The log is at 5 again, and every gateway has restarted with an empty disk.
         RollbackDetector detector = createDetector(createPolicy("a", "b", "c"));
@@ -153,7 +151,7 @@ class RollbackDetectorTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-gateway-from-copy-stops-pool.md", message = "have lost changes")
+    @ExpectedFailure(journal = "gateway-from-copy-stops-pool.md", message = "have lost changes")
     void registeredGatewayFromARestoredCopyStopsNoLeader() {
         RollbackDetector detector = createDetector(createPolicy("a", "b", "c"));
         Stream.of("a", "b").forEach(id -> sendHello(detector, id, 5));

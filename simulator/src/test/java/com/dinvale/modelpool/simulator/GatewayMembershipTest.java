@@ -154,7 +154,7 @@ class GatewayMembershipTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-gateway-restart-without-controllers.md", message = "gateways that serve")
+    @ExpectedFailure(journal = "gateway-restart-without-controllers.md", message = "gateways that serve")
     void majorityServesAfterOneOfItHasRestartedWithoutControllers() {
         startPool(3);
         world.gateways.getLast().killProcess();
@@ -179,7 +179,7 @@ class GatewayMembershipTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-gateway-restart-without-controllers.md", message = "gateways that serve")
+    @ExpectedFailure(journal = "gateway-restart-without-controllers.md", message = "gateways that serve")
     void gatewaysServeAfterAllHaveRestartedWithoutControllers() {
         startPool(2);
 
@@ -350,7 +350,7 @@ class GatewayMembershipTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-changes-need-half-of-the-gateways.md", message = "acknowledgement without disks")
+    @ExpectedFailure(journal = "changes-need-half-of-the-gateways.md", message = "acknowledgement without disks")
     void changeIsAcknowledgedWhileMostDisksOfGatewaysStall() {
         startPool(3);
         world.gateways.subList(0, 2).forEach(gateway -> gateway.diskStalled = true);
@@ -381,9 +381,7 @@ class GatewayMembershipTest {
     }
 
     @Test
-    @ExpectedFailure(
-            journal = "bug-changes-need-half-of-the-gateways.md",
-            message = "acknowledgement without a majority")
+    @ExpectedFailure(journal = "changes-need-half-of-the-gateways.md", message = "acknowledgement without a majority")
     void changeIsAcknowledgedAfterMostGatewaysHaveCrashed() {
         startPool(3);
         world.gateways.subList(1, 3).forEach(Node::killProcess);

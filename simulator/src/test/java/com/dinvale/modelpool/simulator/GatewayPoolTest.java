@@ -173,9 +173,7 @@ class GatewayPoolTest {
     }
 
     @Test
-    @ExpectedFailure(
-            journal = "bug-isolated-worker-keeps-revoked-digest.md",
-            message = "replicas of the isolated worker")
+    @ExpectedFailure(journal = "isolated-worker-keeps-revoked-digest.md", message = "replicas of the isolated worker")
     void isolatedWorkerDropsARevokedDigest() {
         startPoolWithWorkers();
         WorkerNode isolated = world.workers.stream()

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class QuotaAccuracyTest {
-    /** See journal/bug-distant-gateways-refuse-within-quota.md. */
+    /** See journal/bugs/distant-gateways-refuse-within-quota.md. */
     private static final List<String> LESS_ACCURATE_NAMES = List.of(
             "on and off, 0.4 s period",
             "bursts of 200",
@@ -34,7 +34,7 @@ class QuotaAccuracyTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-distant-gateways-refuse-within-quota.md", message = "excess refusal points")
+    @ExpectedFailure(journal = "distant-gateways-refuse-within-quota.md", message = "excess refusal points")
     void smallOrBurstyQuotasAreAsAccurateAsTheOthers() {
         for (String name : LESS_ACCURATE_NAMES) {
             assertThat(findExperiment(name).runExperiment(1, 300_000).getExcessRefusalPoints())
@@ -91,7 +91,7 @@ class QuotaAccuracyTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-distant-gateways-refuse-within-quota.md", message = "excess refusal points")
+    @ExpectedFailure(journal = "distant-gateways-refuse-within-quota.md", message = "excess refusal points")
     void distantGatewaysRefuseBurstsAsOneCentralBucketWould() {
         assertThat(findExperiment("bursts of 200")
                         .runExperiment(1, 30 * World.MILLISECOND)

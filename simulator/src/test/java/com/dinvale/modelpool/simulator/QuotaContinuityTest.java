@@ -136,7 +136,7 @@ class QuotaContinuityTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-gateway-absence-discards-burst.md", message = "admissions after the crash")
+    @ExpectedFailure(journal = "gateway-absence-discards-burst.md", message = "admissions after the crash")
     void crashedGatewayKeepsItsPartOfAnUnspentBurst() {
         startPool(1, 600);
         world.gateways.getLast().killProcess();
@@ -178,9 +178,7 @@ class QuotaContinuityTest {
     }
 
     @Test
-    @ExpectedFailure(
-            journal = "bug-quota-refusals-after-gateway-fault.md",
-            message = "admissions within the own shares")
+    @ExpectedFailure(journal = "quota-refusals-after-gateway-fault.md", message = "admissions within the own shares")
     void lendersAdmitWithinTheirSharesAfterTheAggregatorDies() {
         startPool(300, 75);
         sendRequests(world.gateways.subList(0, 1), 1000, 4);
@@ -192,7 +190,7 @@ class QuotaContinuityTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-quota-refusals-after-gateway-fault.md", message = "refusals with small shares")
+    @ExpectedFailure(journal = "quota-refusals-after-gateway-fault.md", message = "refusals with small shares")
     void faultRefusesNothingAtAFifthOfAQuotaWithSmallShares() {
         for (int seed = 0; seed < 200; seed++) {
             GatewayFaultExperiment experiment = new GatewayFaultExperiment(seed, 4, 4, 40);
@@ -208,7 +206,7 @@ class QuotaContinuityTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-quota-refusals-after-gateway-fault.md", message = "admissions within the quota")
+    @ExpectedFailure(journal = "quota-refusals-after-gateway-fault.md", message = "admissions within the quota")
     void survivorsAdmitTheWholeQuotaAfterAGatewayDies() {
         startPool(300, 75);
         world.gateways.getFirst().killProcess();
@@ -219,7 +217,7 @@ class QuotaContinuityTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-quota-refusals-after-gateway-fault.md", message = "admissions after the backlog")
+    @ExpectedFailure(journal = "quota-refusals-after-gateway-fault.md", message = "admissions after the backlog")
     void resumedGatewayAdmitsNewRequestsAfterItsBacklog() {
         startPool(100, 300);
         List<GatewayNode> resumed = world.gateways.subList(0, 1);

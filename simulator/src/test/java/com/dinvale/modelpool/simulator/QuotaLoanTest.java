@@ -164,7 +164,7 @@ class QuotaLoanTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-distant-gateways-refuse-within-quota.md", message = "excess refusal points")
+    @ExpectedFailure(journal = "distant-gateways-refuse-within-quota.md", message = "excess refusal points")
     void surgesFromALowRateAreAsAccurateAsTheOthers() {
         assertThat(measureExcessOfSurges(300)).as("excess refusal points").isLessThan(0.1);
     }

@@ -154,9 +154,7 @@ class QuotaOverdraftTest {
     }
 
     @Test
-    @ExpectedFailure(
-            journal = "bug-partition-multiplies-critical-quota.md",
-            message = "admissions of isolated gateways")
+    @ExpectedFailure(journal = "partition-multiplies-critical-quota.md", message = "admissions of isolated gateways")
     void isolatedGatewaysTogetherAdmitNoMoreThanACriticalQuota() {
         startPool(Priority.CRITICAL);
         world.gateways.forEach(first -> world.gateways.forEach(second -> world.network.changeBlock(first, second, 1)));

@@ -77,7 +77,7 @@ class SimulationTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-rollout-completes-without-reports.md", message = "is evicted as REPLACED")
+    @ExpectedFailure(journal = "rollout-completes-without-reports.md", message = "is evicted as REPLACED")
     void rolloutThatCompletesDuringAPartitionEvictsNoPinnedReplicaEarly() {
         assertThat(Simulation.runSeed(6_206_310, PlantedBug.NONE, null).violation())
                 .isNull();

@@ -128,7 +128,7 @@ class StoppedClockTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-duplicate-gateway-id.md", message = "results after the end of the lease")
+    @ExpectedFailure(journal = "duplicate-gateway-id.md", message = "results after the end of the lease")
     void leaseEndsAlsoIfTheClocksOfTheWorkersStopToo() {
         stopRenewals();
         stopClocks(world.nodes.stream().filter(Node::isRunning).toList(), 10 * SECOND);

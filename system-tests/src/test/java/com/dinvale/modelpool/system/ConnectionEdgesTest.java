@@ -257,7 +257,7 @@ class ConnectionEdgesTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-unrequested-reply.md", message = "the reply to a request that crosses the close")
+    @ExpectedFailure(journal = "unrequested-reply.md", message = "the reply to a request that crosses the close")
     void requestThatCrossesTheCloseOfAnIdleConnectionHasAReply() throws IOException {
         sendHttp1(formatRequest("echo", ""));
         readReply();

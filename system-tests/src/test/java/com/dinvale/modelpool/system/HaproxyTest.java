@@ -261,7 +261,7 @@ class HaproxyTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-no-reply-from-dead-process.md", message = "the fallback for a timeout of 1 ms")
+    @ExpectedFailure(journal = "no-reply-from-dead-process.md", message = "the fallback for a timeout of 1 ms")
     void restRequestAtAPausedGatewayGetsAFallbackAtItsTimeoutParameter() throws IOException {
         startHaproxy("10m");
         String body = "{\"parameters\":{\"timeout\":1000},\"inputs\":[]}";
@@ -276,7 +276,7 @@ class HaproxyTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-no-reply-from-dead-process.md", message = "the reply to the gRPC call")
+    @ExpectedFailure(journal = "no-reply-from-dead-process.md", message = "the reply to the gRPC call")
     void grpcCallAtAKilledGatewayGetsAFallback() throws IOException {
         startHaproxy("10m");
         var reply = CompletableFuture.supplyAsync(

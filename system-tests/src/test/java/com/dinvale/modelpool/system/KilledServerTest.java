@@ -43,7 +43,7 @@ class KilledServerTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-no-reply-from-dead-process.md", message = "the client has a terminal reply")
+    @ExpectedFailure(journal = "no-reply-from-dead-process.md", message = "the client has a terminal reply")
     void clientOfAKilledGatewayGetsAReply() {
         try (TestCluster cluster = new TestCluster(directory, ClusterSpec.createSmall(1, 1, 1))) {
             cluster.applyPool("models: [{name: hold, deadline: 600s, approved_digests: ['"
@@ -62,7 +62,7 @@ class KilledServerTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-no-reply-from-dead-process.md", message = "the client has a terminal reply")
+    @ExpectedFailure(journal = "no-reply-from-dead-process.md", message = "the client has a terminal reply")
     void clientOfAKilledProxyGetsAReply() throws IOException {
         try (InProcessGateway gateway = new InProcessGateway(Security.LOOPBACK)) {
             TestProxy proxy = TestProxy.start(

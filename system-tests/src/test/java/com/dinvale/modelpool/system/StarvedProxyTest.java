@@ -48,7 +48,7 @@ class StarvedProxyTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-starved-proxy-replies-late.md", message = "the time from sending to the fallback")
+    @ExpectedFailure(journal = "starved-proxy-replies-late.md", message = "the time from sending to the fallback")
     void timeBeforeTheRequestIsReadCountsAgainstItsTimeout(@TempDir Path directory) throws Exception {
         try (InProcessGateway gateway = new InProcessGateway(Security.LOOPBACK);
                 TestProxy proxy = TestProxy.start(

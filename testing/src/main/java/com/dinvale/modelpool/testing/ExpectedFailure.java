@@ -16,7 +16,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Tag("expected-failure")
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-    /** The name of the bug's file in {@code journal/}. */
+    /** The name of the bug's file in {@code journal/bugs/}. */
     String journal();
 
     /** A substring of the message of the failure that the bug causes. */

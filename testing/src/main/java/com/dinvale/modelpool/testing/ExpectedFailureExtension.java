@@ -30,8 +30,8 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
     }
 
     static void runTest(Executable test, String journal, String message) {
-        if (!Files.isRegularFile(Path.of(System.getProperty("modelpool.checkout"), "journal", journal))) {
-            throw new AssertionError("journal/" + journal + " does not exist");
+        if (!Files.isRegularFile(Path.of(System.getProperty("modelpool.checkout"), "journal/bugs", journal))) {
+            throw new AssertionError("journal/bugs/" + journal + " does not exist");
         }
         try {
             test.execute();
@@ -39,9 +39,9 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
             if (message.isBlank() || !String.valueOf(failure.getMessage()).contains(message)) {
                 throw new AssertionError("expected a failure with \"" + message + "\", but got " + failure, failure);
             }
-            throw new TestAbortedException("failed as expected; see journal/" + journal, failure);
+            throw new TestAbortedException("failed as expected; see journal/bugs/" + journal, failure);
         }
         throw new AssertionError(
-                "the test passes; remove @ExpectedFailure and the known issue, and update journal/" + journal);
+                "the test passes; remove @ExpectedFailure and the known issue, and update journal/bugs/" + journal);
     }
 }

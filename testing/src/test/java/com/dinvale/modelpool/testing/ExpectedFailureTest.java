@@ -10,20 +10,20 @@ import org.opentest4j.TestAbortedException;
 class ExpectedFailureTest {
     @Test
     void expectedFailureAbortsTheTest() {
-        assertThatThrownBy(() -> runTest(() -> fail("3 lost replies"), "README.md", "lost replies"))
+        assertThatThrownBy(() -> runTest(() -> fail("3 lost replies"), "slot-race.md", "lost replies"))
                 .isInstanceOf(TestAbortedException.class);
     }
 
     @Test
     void otherFailureFailsTheTest() {
-        assertThatThrownBy(() -> runTest(() -> fail("no port"), "README.md", "lost replies"))
+        assertThatThrownBy(() -> runTest(() -> fail("no port"), "slot-race.md", "lost replies"))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("no port");
     }
 
     @Test
     void passFailsTheTest() {
-        assertThatThrownBy(() -> runTest(() -> {}, "README.md", "lost replies"))
+        assertThatThrownBy(() -> runTest(() -> {}, "slot-race.md", "lost replies"))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("the test passes");
     }
@@ -31,6 +31,6 @@ class ExpectedFailureTest {
     @Test
     void missingJournalFileFailsTheTest() {
         assertThatThrownBy(() -> runTest(() -> fail("lost replies"), "absent.md", "lost replies"))
-                .hasMessage("journal/absent.md does not exist");
+                .hasMessage("journal/bugs/absent.md does not exist");
     }
 }

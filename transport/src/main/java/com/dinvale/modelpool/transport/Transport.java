@@ -98,7 +98,7 @@ public final class Transport {
 
     /**
      * With TLS, lets the handshake loop accept the connections of {@code listener}, so that they do not wait for the
-     * iterations of a busy loop (journal/bug-handshakes-stall-new-leader.md).
+     * iterations of a busy loop (journal/bugs/handshakes-stall-new-leader.md).
      * The listener still closes with this transport's loop.
      */
     public void moveToHandshakeLoop(Listener listener) {

@@ -203,7 +203,7 @@ class ArchiveIntegrityTest extends ProgramFixture {
 
     @Test
     @EnabledIf("canMountImages")
-    @ExpectedFailure(journal = "bug-copied-file-read-only.md", message = "write to the copy")
+    @ExpectedFailure(journal = "copied-file-read-only.md", message = "write to the copy")
     void programOfRootCanWriteToItsCopyOnTmpfs() throws IOException {
         mountTmpfs();
         loadProgram("");
@@ -309,7 +309,7 @@ class ArchiveIntegrityTest extends ProgramFixture {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-directory-scan-stalls-replica.md", message = "bytes of files in use")
+    @ExpectedFailure(journal = "directory-scan-stalls-replica.md", message = "bytes of files in use")
     void readByAnUnrelatedProcessCausesNoVerification() throws IOException {
         worker.loadModel(createModelWithTable("true"));
 

@@ -288,7 +288,7 @@ class ContainmentTest {
     @Test
     void operatorThatExhaustsTheMemoryFailsOnlyItsRequest() throws IOException {
         worker.close();
-        // If the monitor is late, a compilation can end the process: journal/bug-onnx-operator-exhausts-memory.md.
+        // If the monitor is late, a compilation can end the process: journal/bugs/onnx-operator-exhausts-memory.md.
         worker = new WorkerFixture(directory, 1, CpuIsolation.Mode.NICE, List.of("-Xint"), null);
         worker.loadModel(WorkerFixture.createModel("copies", OnnxModels.writeTextCopies(directory.resolve("copies")))
                 .setRuntime("onnx")
@@ -375,7 +375,7 @@ class ContainmentTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-onnx-tensors-remapped.md", message = "page faults per request")
+    @ExpectedFailure(journal = "onnx-tensors-remapped.md", message = "page faults per request")
     void largeTensorsReuseThePagesOfEarlierRequests() throws IOException {
         loadSquareModel(128 << 20);
         long minFaultCount = Long.MAX_VALUE;

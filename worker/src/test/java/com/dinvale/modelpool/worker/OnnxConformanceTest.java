@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Operators whose specification differs from ONNX's test data: journal/bug-onnx-conformance.md. */
+/** Operators whose specification differs from ONNX's test data: journal/bugs/onnx-conformance.md. */
 class OnnxConformanceTest {
     @TempDir
     Path directory;

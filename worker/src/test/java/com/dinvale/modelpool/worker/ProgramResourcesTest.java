@@ -74,7 +74,7 @@ class ProgramResourcesTest extends ProgramFixture {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-memory-not-strict.md", message = "status beyond the memory limit")
+    @ExpectedFailure(journal = "memory-not-strict.md", message = "status beyond the memory limit")
     void memoryInClosedFilesCountsTowardsTheLimit() throws IOException {
         loadProgram("");
 

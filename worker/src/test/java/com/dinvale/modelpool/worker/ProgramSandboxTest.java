@@ -68,7 +68,7 @@ class ProgramSandboxTest extends ProgramFixture {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-no-sandbox.md", message = "the permissions of a worker's file")
+    @ExpectedFailure(journal = "no-sandbox.md", message = "the permissions of a worker's file")
     void programCannotChangeThePermissionsOfTheWorkersFiles() throws IOException {
         loadRestrictedProgram();
 

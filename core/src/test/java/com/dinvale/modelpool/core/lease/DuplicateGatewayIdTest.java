@@ -111,7 +111,7 @@ class DuplicateGatewayIdTest implements PolicyLog {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-duplicate-gateway-id.md", message = "fenced beside the original")
+    @ExpectedFailure(journal = "duplicate-gateway-id.md", message = "fenced beside the original")
     void blockLevelCloneOfTheDiskDoesNotCount() {
         runProcess("first:1", 1, 2);
 

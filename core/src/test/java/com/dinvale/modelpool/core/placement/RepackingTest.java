@@ -330,7 +330,7 @@ class RepackingTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-long-chain-of-moves-not-found.md", message = "the reserve is whole")
+    @ExpectedFailure(journal = "long-chain-of-moves-not-found.md", message = "the reserve is whole")
     void reserveIsPlacedAfterAChainOfTwelveMoves() {
         assertThat(placeReserveAfterChain(12)).as("the reserve is whole").isTrue();
     }

@@ -142,7 +142,7 @@ class RestoredRolloutTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-restore-reverts-rollout.md", message = "digests of the results")
+    @ExpectedFailure(journal = "restore-reverts-rollout.md", message = "digests of the results")
     void secondAttemptStaysInServiceWithoutReplicasAndRoutings() {
         fixture.startModel(4, 3, 2, 20);
         finishRollout(SimulatedWorker.Behavior.FAILING);

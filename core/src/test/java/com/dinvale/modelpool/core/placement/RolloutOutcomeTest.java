@@ -360,7 +360,7 @@ class RolloutOutcomeTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-halted-version-keeps-serving.md", message = "digests of the results")
+    @ExpectedFailure(journal = "halted-version-keeps-serving.md", message = "digests of the results")
     void versionThatHaltsWithoutAProvenReplicaGivesNoResult() {
         haltWithoutAProvenReplica();
 

@@ -495,7 +495,7 @@ class RolloutRecordTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-upgrade-revives-halted-digest.md", message = "digests of the results")
+    @ExpectedFailure(journal = "upgrade-revives-halted-digest.md", message = "digests of the results")
     void haltedDigestStaysOutWithoutRecordsAndItsPredecessor() {
         fixture.startModel(4, 3, 2, 20);
         finishRollouts("renamed c");
@@ -507,7 +507,7 @@ class RolloutRecordTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-upgrade-revives-halted-digest.md", message = "digests of the results")
+    @ExpectedFailure(journal = "upgrade-revives-halted-digest.md", message = "digests of the results")
     void failingInputsAfterAnUpgradeReviveNoRetiredDigest() {
         fixture.startModel(4, 3, 2, 20);
         finishRollouts("b renamed");

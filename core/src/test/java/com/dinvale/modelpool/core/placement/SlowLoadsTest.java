@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs that come from the duration of loads and from the CPU time that they take. */
 class SlowLoadsTest {
-    private static final String JOURNAL = "bug-loads-delay-recovery.md";
+    private static final String JOURNAL = "loads-delay-recovery.md";
 
     private final SimulatedPool pool = new SimulatedPool(1);
 

@@ -185,7 +185,7 @@ class RecoveryRuleTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-restart-waits-for-absent-member.md", message = "decision beside an absent member")
+    @ExpectedFailure(journal = "restart-waits-for-absent-member.md", message = "decision beside an absent member")
     void restartedMemberCompletesAMajorityWhileAnotherIsAbsent() {
         RaftGroupSpec group = createGroup(3);
         MemberStatus.Builder status = MemberStatus.newBuilder().setGroup(group).setLastTerm(2);

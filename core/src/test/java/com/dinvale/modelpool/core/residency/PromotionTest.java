@@ -93,7 +93,7 @@ class PromotionTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-priority-not-raised.md", message = "priorities on a full worker")
+    @ExpectedFailure(journal = "priority-not-raised.md", message = "priorities on a full worker")
     void modelGetsItsPriorityOnAFullWorker() {
         FakeWorker worker = promoteModel(1, false);
 

@@ -477,7 +477,7 @@ class AdmissionTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-cold-surge-admitted-late.md", message = "fallbacks of the surge")
+    @ExpectedFailure(journal = "cold-surge-admitted-late.md", message = "fallbacks of the surge")
     void coldSurgeAtSeveralGatewaysIsRefusedInsteadOfTimingOut() {
         assertThat(countFallbacksOfColdSurge()).as("fallbacks of the surge").isLessThan(20);
     }
@@ -529,7 +529,7 @@ class AdmissionTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-long-requests-refuse-short-ones.md", message = "refusals in the first second")
+    @ExpectedFailure(journal = "long-requests-refuse-short-ones.md", message = "refusals in the first second")
     void shortRequestsAreAdmittedInTheirFirstSecond() {
         assertThat(sendShortTimeoutsBesideLongRequests(1).subList(0, 50))
                 .extracting(Request::getStatus)
@@ -538,7 +538,7 @@ class AdmissionTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-long-requests-refuse-short-ones.md", message = "refusals after a trial's timeout")
+    @ExpectedFailure(journal = "long-requests-refuse-short-ones.md", message = "refusals after a trial's timeout")
     void shortRequestsAreAdmittedAfterATrialHasTimedOut() {
         startLongRequests();
         assertThat(sendShortTimeouts(60, 1000)).extracting(Request::getStatus).containsOnlyOnce("DEADLINE");

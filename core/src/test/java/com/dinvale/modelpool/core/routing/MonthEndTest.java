@@ -36,7 +36,7 @@ class MonthEndTest {
         }
     }
 
-    /** A killed worker's sockets can close late: journal/bug-loads-delay-recovery.md. */
+    /** A killed worker's sockets can close late: journal/bugs/loads-delay-recovery.md. */
     @Test
     void receiptsAreInTimeWhenAQuarterOfTheirWorkersFallSilentAndThenExit() {
         pool.addModel("receipt", Priority.CRITICAL, 180);

@@ -115,7 +115,7 @@ class NoisyNetworkTest {
 
     /** No worker fails, so every hedge is needless. One message in 20 is 20 ms late on average. */
     @Test
-    @ExpectedFailure(journal = "bug-needless-hedges-miss-deadlines.md", message = "hedges without a failure")
+    @ExpectedFailure(journal = "needless-hedges-miss-deadlines.md", message = "hedges without a failure")
     void veryNoisyNetworkCausesFewHedges() {
         pool = new VirtualPool(4, true, 1);
         pool.oneWayNanos =

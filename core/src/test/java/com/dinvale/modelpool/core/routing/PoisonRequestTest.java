@@ -204,7 +204,7 @@ class PoisonRequestTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-crashing-input.md", message = "executions of a crashing input")
+    @ExpectedFailure(journal = "crashing-input.md", message = "executions of a crashing input")
     void inputThatIsHedgedBeforeItsCrashKillsOneReplica() {
         startReceipts(4).rate = 0;
         pool.clock.advanceBy(SECOND);

@@ -98,7 +98,7 @@ class SharedProcessorsTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-withheld-cpu-time.md", message = "admitted requests without a result")
+    @ExpectedFailure(journal = "withheld-cpu-time.md", message = "admitted requests without a result")
     void requestsBeyondTheWithheldProcessorsAreRefusedInsteadOfTimingOut() {
         SharedProcessors processors = addHost(20, 8);
         VirtualTraffic traffic = new VirtualTraffic(pool, "model", 120, 1, 0, 1);

@@ -147,7 +147,7 @@ class SlowReplicaTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-slow-processor-loses-requests.md", message = "success after the slowdown")
+    @ExpectedFailure(journal = "slow-processor-loses-requests.md", message = "success after the slowdown")
     void suddenlySlowProcessorsLoseNoRequest() {
         VirtualTraffic traffic = startReceipts(0);
         selectVictims().forEach(process -> process.slowdown = 10);

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A result that found no buffer, and whose request waits to be executed again. Only the last repeat reserves a buffer,
- * because buffers that stay empty meanwhile displace further results (journal/bug-waiting-results-discarded.md).
+ * because buffers that stay empty meanwhile displace further results (journal/bugs/waiting-results-discarded.md).
  */
 final class DiscardedResult {
     /**

@@ -216,7 +216,7 @@ class ReplyDeliveryTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-waiting-results-discarded.md", message = "calls that ended before their deadline")
+    @ExpectedFailure(journal = "waiting-results-discarded.md", message = "calls that ended before their deadline")
     void callWaitsForABufferBesideManyWaitingInputs() throws IOException {
         try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
             // 76 MiB of unread results and 18 MiB of inputs leave no room for a result of 4 MiB.

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a server sends the GOAWAY that asks an HTTP/2 client to reconnect. RFC 9113 lets open streams finish, but some
- * clients drop them, so it accompanies a reply that leaves no stream open (journal/bug-goaway-drops-streams.md). Confined
+ * clients drop them, so it accompanies a reply that leaves no stream open (journal/bugs/goaway-drops-streams.md). Confined
  * to the connection's thread.
  */
 public final class Http2Retirement extends Http2ConnectionAdapter {

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * leader is silent. Confined to the transport's event loop.
  *
  * <p>A slow dial stays open while other controllers are tried, and the first welcome wins. Dialing a busy leader again
- * would repeat the handshake, at the end of its queue (journal/bug-handshakes-stall-new-leader.md).
+ * would repeat the handshake, at the end of its queue (journal/bugs/handshakes-stall-new-leader.md).
  */
 public final class LeaderLink implements AutoCloseable {
     public static final long HEARTBEAT_NANOS = 250_000_000;

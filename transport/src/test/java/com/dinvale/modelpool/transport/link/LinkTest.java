@@ -183,7 +183,7 @@ class LinkTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-leaked-node-key.md", message = "the link of the untrusted certificate is closed")
+    @ExpectedFailure(journal = "leaked-node-key.md", message = "the link of the untrusted certificate is closed")
     void removalOfAnAuthorityClosesTheLinksOfItsCertificates() throws Exception {
         Security worker = issue("old", NodeRole.WORKER, "server");
         Address address = listen(worker);

@@ -54,7 +54,7 @@ public final class ModelCommand {
      */
     private static final long C2_MIN_MEMORY_BYTES = 32 << 20;
 
-    /** A tensor above this part of the memory gets its own mapping: journal/bug-onnx-heap-fragmentation.md. */
+    /** A tensor above this part of the memory gets its own mapping: journal/bugs/onnx-heap-fragmentation.md. */
     private static final int MMAP_THRESHOLD_DIVISOR = 64;
 
     /** The largest threshold that glibc accepts. */

@@ -1,11 +1,0 @@
-# After an upgrade by a full restart, a model loads with its previous `memory`
-
-**Found by:** a model-run black-box test of the operator's tools.
-
-**How it showed:** The larger, previous version displaced another reserve, and the rollout stayed blocked.
-
-**Cause:** Without a record, a completed rollout was repeated with its trial, for which the pool no longer had room.
-
-**Fix:** The active version loads at once, and [halts if it fails](bug-upgrade-revives-halted-digest.md).
-
-**Test:** `RolloutRecordTest.completedRolloutWithoutARecordNeedsNoSpareCapacityAfterARestart`.

@@ -1,11 +1,0 @@
-# The proxy logged "void future" when a connection closed
-
-**Found by** a model-run test of the clients, which opened and closed many Java clients.
-
-**Symptom.** One warning with `IllegalStateException: void future`. It came from another run than the [calls without a reply](bug-starved-proxy-replies-late.md), and lost nothing.
-
-**Cause.** A channel that closes while it moves between threads gets no `channelInactive`, so the proxy closes its HTTP/2 streams itself. If Netty's codec had closed them first, with a void promise, the second close tried to add a listener to that promise. The gateway had the same code.
-
-**Fix.** Both pass the codec's own promise.
-
-**Test.** `Http2CallerConnectionTest`, and `ReplyDeliveryTest.callsCanBeClosedAfterTheCodecHasClosedItsStreams`.
