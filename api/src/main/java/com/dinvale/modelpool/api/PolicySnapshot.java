@@ -6,9 +6,7 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable {@link Policy}, indexed by model name. A worker's has only the models of an excerpt. */
@@ -18,16 +16,17 @@ public final class PolicySnapshot {
 
     private final Policy policy;
     private final int gatewayCount;
-    private final Map<String, ModelPolicy> modelsByName = new LinkedHashMap<>();
+    private final ModelIndex models;
 
+    /** Indexes every model. Derive a snapshot from a related one instead where there is one. */
     public PolicySnapshot(Policy policy) {
-        this(policy, policy.getGatewaysCount());
+        this(policy, policy.getGatewaysCount(), ModelIndex.indexModels(policy.getModelsList()));
     }
 
-    private PolicySnapshot(Policy policy, int gatewayCount) {
+    private PolicySnapshot(Policy policy, int gatewayCount, ModelIndex models) {
         this.gatewayCount = gatewayCount;
         this.policy = policy;
-        policy.getModelsList().forEach(model -> modelsByName.put(model.getName(), model));
+        this.models = models;
     }
 
     public Policy getPolicy() {
@@ -44,12 +43,12 @@ public final class PolicySnapshot {
     }
 
     public @Nullable ModelPolicy findModel(String name) {
-        return modelsByName.get(name);
+        return models.findModel(name);
     }
 
     /** Returns the approval of {@code digest} for the model, or null if it is not approved. */
     public @Nullable ApprovedArtifact findApproval(String modelName, String digest) {
-        ModelPolicy model = modelsByName.get(modelName);
+        ModelPolicy model = findModel(modelName);
         for (int index = 0; model != null && index < model.getApprovedCount(); index++) {
             if (model.getApproved(index).getDigest().equals(digest)) {
                 return model.getApproved(index);
@@ -58,21 +57,40 @@ public final class PolicySnapshot {
         return null;
     }
 
+    /**
+     * Returns how the models of this snapshot differ from those of {@code base}. If one snapshot was derived from the
+     * other, in any number of steps, the cost follows the number of changed models.
+     */
+    public ModelChanges compareModels(PolicySnapshot base) {
+        return models.compareModels(base.models);
+    }
+
+    /** Returns this snapshot, at the same revision, with {@code changed} added or replaced and without {@code removedNames}. */
+    public PolicySnapshot changeModels(Collection<ModelPolicy> changed, Collection<String> removedNames) {
+        return combineParts(policy.toBuilder(), models.changeModels(changed, removedNames));
+    }
+
+    /** Returns a snapshot with the models of this one, and with every other field of {@code settings}. */
+    public PolicySnapshot replaceSettings(Policy.Builder settings) {
+        return combineParts(settings, models);
+    }
+
+    private static PolicySnapshot combineParts(Policy.Builder settings, ModelIndex models) {
+        Policy policy = settings.clearModels().addAllModels(models.getModels()).build();
+        return new PolicySnapshot(policy, policy.getGatewaysCount(), models);
+    }
+
     /** Creates the update that turns {@code base} into this snapshot; from {@link #NONE}, a whole snapshot. */
     public PolicyUpdate createUpdate(PolicySnapshot base) {
-        Policy.Builder changed = policy.toBuilder()
-                .clearModels()
-                .clearRevokedDigestIds()
-                .addAllRevokedDigestIds(RevokedIds.listAddedIds(base.policy, policy));
-        policy.getModelsList().stream()
-                .filter(model -> !model.equals(base.findModel(model.getName())))
-                .forEach(changed::addModels);
+        ModelChanges changes = compareModels(base);
         return PolicyUpdate.newBuilder()
                 .setBaseRevision(base.getRevision())
-                .setPolicy(changed)
-                .addAllRemovedModels(base.modelsByName.keySet().stream()
-                        .filter(name -> !modelsByName.containsKey(name))
-                        .toList())
+                .setPolicy(policy.toBuilder()
+                        .clearModels()
+                        .addAllModels(changes.changed())
+                        .clearRevokedDigestIds()
+                        .addAllRevokedDigestIds(RevokedIds.listAddedIds(base.policy, policy)))
+                .addAllRemovedModels(changes.listRemovedNames())
                 .build();
     }
 
@@ -91,15 +109,11 @@ public final class PolicySnapshot {
         if (update.getBaseRevision() != getRevision()) {
             return this;
         }
-        Map<String, ModelPolicy> models = new LinkedHashMap<>(modelsByName);
-        update.getRemovedModelsList().forEach(models::remove);
-        next.getModelsList().forEach(model -> models.put(model.getName(), model));
-        return new PolicySnapshot(next.toBuilder()
-                .clearModels()
-                .addAllModels(models.values())
-                .clearRevokedDigestIds()
-                .addAllRevokedDigestIds(RevokedIds.appendIds(policy, next.getRevokedDigestIdsList()))
-                .build());
+        return combineParts(
+                next.toBuilder()
+                        .clearRevokedDigestIds()
+                        .addAllRevokedDigestIds(RevokedIds.appendIds(policy, next.getRevokedDigestIdsList())),
+                models.changeModels(next.getModelsList(), update.getRemovedModelsList()));
     }
 
     /** Creates the excerpt for a worker that has, or is about to load, replicas of {@code modelNames}. */
@@ -111,7 +125,7 @@ public final class PolicySnapshot {
             part.addLineage(policy.getLineageList().getLast());
         }
         for (String name : modelNames) {
-            ModelPolicy model = modelsByName.get(name);
+            ModelPolicy model = findModel(name);
             if (model != null) {
                 part.addModels(model);
             } else {
@@ -126,7 +140,10 @@ public final class PolicySnapshot {
      * or does not name each of {@code requiredModels}, whose approval would then be unknown.
      */
     public PolicySnapshot applyExcerpt(PolicyExcerpt excerpt, Collection<String> requiredModels) {
-        PolicySnapshot next = new PolicySnapshot(excerpt.getPolicy(), excerpt.getGatewayCount());
+        PolicySnapshot next = new PolicySnapshot(
+                excerpt.getPolicy(),
+                excerpt.getGatewayCount(),
+                ModelIndex.indexModels(excerpt.getPolicy().getModelsList()));
         for (String name : requiredModels) {
             if (next.findModel(name) == null && !excerpt.getAbsentModelsList().contains(name)) {
                 return this;
@@ -136,10 +153,7 @@ public final class PolicySnapshot {
     }
 
     public List<String> listApprovingModels(String digest) {
-        return policy.getModelsList().stream()
-                .map(ModelPolicy::getName)
-                .filter(name -> findApproval(name, digest) != null)
-                .toList();
+        return models.listApprovingModels(digest);
     }
 
     private boolean isForeign(Policy other) {
@@ -148,8 +162,7 @@ public final class PolicySnapshot {
 
     /** Returns the update that only raises the revision. */
     public PolicyUpdate createEmptyUpdate() {
-        return new PolicySnapshot(
-                        getPolicy().toBuilder().setRevision(getRevision() + 1).build())
+        return replaceSettings(policy.toBuilder().setRevision(getRevision() + 1))
                 .createUpdate(this);
     }
 }

@@ -2,12 +2,17 @@ package com.dinvale.modelpool.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -47,6 +52,54 @@ class PolicySnapshotTest {
         assertThat(update.getPolicy().getRevokedDigestIdsCount()).isLessThanOrEqualTo(addedIds.size());
         assertThat(next.getRevokedDigestIdsCount()).isLessThanOrEqualTo(RevokedIds.MAX_COUNT);
         assertThat(new PolicySnapshot(base).applyUpdate(update).getPolicy()).isEqualTo(next);
+    }
+
+    @Property(seed = "1", tries = 200)
+    void derivedSnapshotsAgreeWithAnOrderedMap(@ForAll long seed) {
+        Random random = new Random(seed);
+        Map<String, ModelPolicy> expected = new LinkedHashMap<>();
+        List<PolicySnapshot> snapshots = new ArrayList<>(List.of(PolicySnapshot.NONE));
+        for (int step = 0; step < 20; step++) {
+            List<ModelPolicy> changed = Stream.generate(() -> createModel(random.nextInt(40), random.nextInt(4)))
+                    .limit(random.nextInt(6))
+                    .toList();
+            List<String> removedNames = Stream.generate(() -> "model-" + random.nextInt(40))
+                    .limit(random.nextInt(6))
+                    .filter(name ->
+                            changed.stream().noneMatch(model -> model.getName().equals(name)))
+                    .toList();
+            removedNames.forEach(expected::remove);
+            changed.forEach(model -> expected.put(model.getName(), model));
+
+            PolicySnapshot next = snapshots.getLast().changeModels(changed, removedNames);
+
+            assertThat(next.getPolicy().getModelsList()).containsExactlyElementsOf(expected.values());
+            PolicySnapshot base = snapshots.get(random.nextInt(snapshots.size()));
+            ModelChanges changes = next.compareModels(base);
+            assertThat(changes.changed())
+                    .isEqualTo(expected.values().stream()
+                            .filter(model -> !base.getPolicy().getModelsList().contains(model))
+                            .toList());
+            assertThat(changes.removed())
+                    .isEqualTo(base.getPolicy().getModelsList().stream()
+                            .filter(model -> !expected.containsKey(model.getName()))
+                            .toList());
+            assertThat(new PolicySnapshot(next.getPolicy()).compareModels(base)).isEqualTo(changes);
+            if (random.nextInt(4) == 0) {
+                assertThat(next.listApprovingModels("digest-1"))
+                        .containsExactlyInAnyOrderElementsOf(expected.keySet().stream()
+                                .filter(name -> next.findApproval(name, "digest-1") != null)
+                                .toList());
+            }
+            snapshots.add(next);
+        }
+    }
+
+    private static ModelPolicy createModel(int nameIndex, int digestIndex) {
+        return ModelPolicy.newBuilder()
+                .setName("model-" + nameIndex)
+                .addApproved(ApprovedArtifact.newBuilder().setDigest("digest-" + digestIndex))
+                .build();
     }
 
     @Test

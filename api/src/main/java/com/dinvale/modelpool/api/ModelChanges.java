@@ -1,0 +1,20 @@
+package com.dinvale.modelpool.api;
+
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import java.util.List;
+
+/**
+ * The difference between the models of two policies. No name is in both lists.
+ *
+ * @param changed the added and changed models, as they are in the later policy and in its order
+ * @param removed the models that only the earlier policy has, as they were there
+ */
+public record ModelChanges(List<ModelPolicy> changed, List<ModelPolicy> removed) {
+    public boolean isEmpty() {
+        return changed.isEmpty() && removed.isEmpty();
+    }
+
+    public List<String> listRemovedNames() {
+        return removed.stream().map(ModelPolicy::getName).toList();
+    }
+}
