@@ -39,7 +39,7 @@ public final class GatewayCommand extends NodeCommand {
             description = "Accept requests without a client key. A key that is presented must still be valid.")
     boolean allowAnonymous;
 
-    @Option(names = "--require-key", description = "Require a client key on loopback too, as behind a local proxy.")
+    @Option(names = "--require-key", description = "Require a client key on loopback even before the pool has one.")
     boolean requireKey;
 
     @Option(
@@ -147,10 +147,7 @@ public final class GatewayCommand extends NodeCommand {
         }
         return allowAnonymous
                 ? KeyMode.OPTIONAL
-                : requireKey
-                        ? KeyMode.REQUIRED
-                        : KeyMode.selectDefault(
-                                settings.host(), settings.security().getCredentials() != null);
+                : requireKey ? KeyMode.REQUIRED : KeyMode.selectDefault(settings.host());
     }
 
     private static int checkThreadCount(String option, int threadCount) {

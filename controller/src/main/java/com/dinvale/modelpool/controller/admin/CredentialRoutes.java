@@ -201,6 +201,7 @@ public final class CredentialRoutes {
                     return policy.toBuilder()
                             .clearClientKeys()
                             .addAllClientKeys(remaining)
+                            .setHasRevokedClientKey(policy.getHasRevokedClientKey() || known.get())
                             .build();
                 })
                 .thenApply(revision -> {

@@ -48,6 +48,14 @@ class UnconfirmedChangesTest implements StateWriter {
     }
 
     @Test
+    void policyRecordsThatItsLastKeyWasRevoked() {
+        sendRequest("DELETE", "/v1/keys/billing").join();
+
+        assertThat(state.policy().getPolicy().getClientKeysList()).isEmpty();
+        assertThat(state.policy().getPolicy().getHasRevokedClientKey()).isTrue();
+    }
+
+    @Test
     void secretThatWasShownIsNotReplacedUnderAnotherLeader() {
         assertRepetitionGivesTheSecret();
         beginTerm();

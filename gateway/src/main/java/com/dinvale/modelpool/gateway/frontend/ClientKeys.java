@@ -75,8 +75,10 @@ final class ClientKeys {
     private boolean isKeyRequired(PolicySnapshot policy) {
         return switch (mode) {
             case REQUIRED -> true;
-            case REQUIRED_IF_POOL_HAS_KEYS ->
-                policy.getRevision() == 0 || policy.getPolicy().getClientKeysCount() > 0;
+            case REQUIRED_AFTER_FIRST_KEY ->
+                policy.getRevision() == 0
+                        || policy.getPolicy().getClientKeysCount() > 0
+                        || policy.getPolicy().getHasRevokedClientKey();
             case OPTIONAL, IGNORED -> false;
         };
     }

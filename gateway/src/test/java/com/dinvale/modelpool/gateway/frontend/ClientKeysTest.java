@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ClientKey;
+import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataRequest;
 import com.dinvale.modelpool.api.proto.inference.ServerMetadataRequest;
 import com.dinvale.modelpool.api.proto.inference.ServerReadyRequest;
@@ -137,20 +141,29 @@ class ClientKeysTest {
 
     @ParameterizedTest
     @CsvSource({
-        "127.0.0.1, false, true, , true",
-        "127.0.0.1, false, true, one, true",
-        "127.0.0.1, false, true, wrong, false",
-        "127.0.0.1, false, false, one, false",
-        "127.0.0.1, true, true, , false",
-        "127.0.0.1, true, false, , true",
-        "0.0.0.0, false, false, , false"
+        "127.0.0.1, true, , false",
+        "127.0.0.1, true, one, true",
+        "127.0.0.1, true, wrong, false",
+        "127.0.0.1, false, one, false",
+        "127.0.0.1, false, , true",
+        "0.0.0.0, false, , false"
     })
-    void defaultChecksEveryPresentedKey(String host, boolean tls, boolean poolHasKeys, String key, boolean expected) {
+    void defaultChecksEveryPresentedKey(String host, boolean poolHasKeys, String key, boolean expected) {
         if (!poolHasKeys) {
             fixture.setClientKeys();
         }
-        ClientKeys keys = new ClientKeys(KeyMode.selectDefault(host, tls));
+        ClientKeys keys = new ClientKeys(KeyMode.selectDefault(host));
         assertThat(keys.checkAccess(fixture.getPolicy(), key, "echo") == null).isEqualTo(expected);
+    }
+
+    @Test
+    void revokingTheLastKeyDoesNotOpenALoopbackGateway() {
+        PolicySnapshot policy = new PolicySnapshot(
+                Policy.newBuilder().setRevision(3).setHasRevokedClientKey(true).build());
+
+        Failure failure = new ClientKeys(KeyMode.selectDefault("127.0.0.1")).checkAccess(policy, null, "echo");
+
+        assertThat(failure.reason()).isEqualTo(Reason.UNAUTHENTICATED);
     }
 
     @Test
