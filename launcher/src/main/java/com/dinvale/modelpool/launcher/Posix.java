@@ -1,14 +1,20 @@
 package com.dinvale.modelpool.launcher;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
+import java.util.BitSet;
 
-/** The calls for process groups and priorities that the JDK lacks. */
+/** The calls for process groups, priorities and affinity that the JDK lacks. */
 public final class Posix {
     public static final int SIGKILL = 9;
     public static final int SIGTERM = 15;
@@ -44,11 +50,14 @@ public final class Posix {
         }
     }
 
-    @SuppressWarnings("restricted")
     private static MethodHandle findFunction(String name) {
+        return findFunction(name, FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+    }
+
+    @SuppressWarnings("restricted")
+    private static MethodHandle findFunction(String name, FunctionDescriptor signature) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
     }
 
     private static int callFunction(MethodHandle function, int first, int second) {
@@ -57,6 +66,35 @@ public final class Posix {
         } catch (Throwable e) {
             throw new AssertionError("a native call cannot throw", e);
         }
+    }
+
+    /** Returns the CPUs that a thread may run on; none if it has exited. */
+    public static BitSet getAffinity(long threadId) {
+        return callAffinityFunction(AffinityHolder.GET, threadId, new BitSet());
+    }
+
+    /** Does nothing if the thread has exited. */
+    public static void setAffinity(long threadId, BitSet cpus) {
+        callAffinityFunction(AffinityHolder.SET, threadId, cpus);
+    }
+
+    private static BitSet callAffinityFunction(MethodHandle function, long threadId, BitSet cpus) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask =
+                    arena.allocateFrom(JAVA_LONG, Arrays.copyOf(cpus.toLongArray(), AffinityHolder.MASK_WORDS));
+            return (int) function.invokeExact((int) threadId, mask.byteSize(), mask) == 0
+                    ? BitSet.valueOf(mask.toArray(JAVA_LONG))
+                    : new BitSet();
+        } catch (Throwable e) {
+            throw new AssertionError("a native call cannot throw", e);
+        }
+    }
+
+    private static final class AffinityHolder {
+        static final int MASK_WORDS = 64;
+        static final FunctionDescriptor SIGNATURE = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+        static final MethodHandle GET = findFunction("sched_getaffinity", SIGNATURE);
+        static final MethodHandle SET = findFunction("sched_setaffinity", SIGNATURE);
     }
 
     private static final class KillHolder {

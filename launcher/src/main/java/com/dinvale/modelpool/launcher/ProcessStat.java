@@ -10,9 +10,11 @@ import java.util.Optional;
  * Fields of {@code /proc/PID/stat}.
  *
  * @param cpuTicks user and system time, in hundredths of a second
+ * @param childCpuTicks the same for the children that have exited and been waited for
  * @param startTicks when the process started, which tells it from a later one with the same id
  */
-public record ProcessStat(char state, long processGroup, long cpuTicks, int threadCount, long startTicks) {
+public record ProcessStat(
+        char state, long processGroup, long cpuTicks, long childCpuTicks, int threadCount, long startTicks) {
     /** Returns nothing if the process does not exist. */
     public static Optional<ProcessStat> read(long pid) {
         try {
@@ -22,6 +24,7 @@ public record ProcessStat(char state, long processGroup, long cpuTicks, int thre
                     fields[0].charAt(0),
                     Long.parseLong(fields[2]),
                     Long.parseLong(fields[11]) + Long.parseLong(fields[12]),
+                    Long.parseLong(fields[13]) + Long.parseLong(fields[14]),
                     Integer.parseInt(fields[17]),
                     Long.parseLong(fields[19])));
         } catch (IOException e) {

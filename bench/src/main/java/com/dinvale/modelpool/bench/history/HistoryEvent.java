@@ -2,6 +2,7 @@ package com.dinvale.modelpool.bench.history;
 
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.bench.scenario.Action;
+import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,17 @@ public sealed interface HistoryEvent {
 
     /** Recorded just before the fault takes effect. */
     record FaultBegan(long atMicros, Action action, NodeRole role, String node) implements HistoryEvent {}
+
+    /** Nodes that had used {@code usedCpus} together were left {@code leftCpus}. */
+    record CpuWithheld(
+            long fromMicros,
+            long untilMicros,
+            NodeRole role,
+            int nodeCount,
+            ScenarioEvent.CpuLimit limit,
+            double usedCpus,
+            double leftCpus)
+            implements HistoryEvent {}
 
     /** The node is resumed, reachable, or restarted and ready. */
     record FaultEnded(long atMicros, String node) implements HistoryEvent {}

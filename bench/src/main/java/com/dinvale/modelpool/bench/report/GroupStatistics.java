@@ -86,6 +86,8 @@ final class GroupStatistics {
                 offeredCount,
                 successes,
                 offeredCount == 0 ? 1 : (double) successes / (double) offeredCount,
+                (double) replies.getOrDefault(ReplyCode.DEADLINE, 0L)
+                        / (double) Math.max(1, offeredCount - sumCounts(refused)),
                 latencies.computePercentileMs(50),
                 latencies.computePercentileMs(99),
                 latencies.computePercentileMs(99.9),

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.bench.check.Verdict;
 import com.dinvale.modelpool.bench.history.HistoryEvent.RoleResources;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import com.dinvale.modelpool.bench.history.RunHeader;
+import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +34,14 @@ public record Report(
         Store store,
         Map<String, Long> proxyCounts,
         List<Change> changes,
-        List<Fault> faults) {
+        List<Fault> faults,
+        List<Shortage> shortages) {
     public record Goal(String model, String measure, double actual, double limit, boolean met) {}
 
     /**
      * The requests of a model or group.
      *
+     * @param deadlineRatio the part of the admitted requests that ended as {@code DEADLINE}
      * @param replies the final reply of each request; {@code attempts} also has retries and failovers
      * @param lagP99Ms the generator's lag for these requests
      */
@@ -49,6 +52,7 @@ public record Report(
             long offered,
             long successes,
             double successRatio,
+            double deadlineRatio,
             double p50Ms,
             double p99Ms,
             double p999Ms,
@@ -196,4 +200,19 @@ public record Report(
             @Nullable Double everyWorkerMs) {}
 
     public record Fault(double atS, @Nullable Double untilS, String action, String role, List<String> nodes) {}
+
+    /**
+     * A time in which CPU time was withheld.
+     *
+     * @param resultShare the compute time of the results over the CPU time that was left; null unless every worker was a victim, with {@code burn}
+     */
+    public record Shortage(
+            double atS,
+            double untilS,
+            String role,
+            int nodeCount,
+            ScenarioEvent.CpuLimit limit,
+            double usedCpus,
+            double leftCpus,
+            @Nullable Double resultShare) {}
 }

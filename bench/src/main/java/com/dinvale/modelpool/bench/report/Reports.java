@@ -54,12 +54,14 @@ public final class Reports {
         FaultTimeline faults = new FaultTimeline(history);
         SlotTimeStatistics slotStatistics = new SlotTimeStatistics(history, faults);
         SurgeStatistics surges = new SurgeStatistics(history, slotStatistics);
+        ShortageStatistics shortages = new ShortageStatistics(history);
         Latencies lag = new Latencies();
         int[] attemptsBySecond = new int[history.countSeconds()];
         history.forEachAttempt(attempt -> {
             statisticsByModel.get(attempt.model).forEach(group -> group.addAttempt(attempt));
             slotStatistics.addAttempt(attempt);
             surges.addAttempt(attempt);
+            shortages.addAttempt(attempt);
             int second = history.findSecond(attempt.sentMicros);
             if (second >= 0 && second < attemptsBySecond.length) {
                 attemptsBySecond[second]++;
@@ -73,11 +75,18 @@ public final class Reports {
         List<Report.Group> groups = statistics.entrySet().stream()
                 .map(entry -> entry.getValue().createGroup(placement.listReadyReplicas(entry.getKey())))
                 .toList();
-        List<Report.Goal> goals = groups.stream()
-                .flatMap(group -> evaluateGoals(group, header.scenario()).stream())
-                .toList();
+        Goals evaluation = new Goals();
+        for (Report.Group group : groups) {
+            Scenario.Expectation expected = header.scenario().expect().get(group.name());
+            if (expected != null) {
+                evaluation.addGroup(group, expected);
+            }
+        }
+        shortages.listShortages().forEach(evaluation::addShortage);
+        List<Report.Goal> goals = evaluation.getGoals();
         Report.SlotTime slotTime = slotStatistics.createSlotTime();
         List<String> errors = listErrors(history, slotTime);
+        errors.addAll(shortages.listErrors());
         boolean enforced = header.scale() >= 1 && !header.external();
         boolean passed = errors.isEmpty()
                 && verdicts.join().stream().noneMatch(verdict -> verdict.status() == Verdict.Status.VIOLATED)
@@ -114,7 +123,8 @@ public final class Reports {
                 ResourceStatistics.computeStore(history),
                 ResourceStatistics.sumProxyCounts(history),
                 placement.listChanges(),
-                groupFaults(history, faults));
+                groupFaults(history, faults),
+                shortages.listShortages());
     }
 
     private static List<String> listErrors(History history, Report.SlotTime slotTime) {
@@ -133,52 +143,6 @@ public final class Reports {
                     + " times in the window from " + slotTime.peakAtS() + " s");
         }
         return errors;
-    }
-
-    private static List<Report.Goal> evaluateGoals(Report.Group group, Scenario scenario) {
-        Scenario.Expectation expected = scenario.expect().get(group.name());
-        List<Report.Goal> goals = new ArrayList<>();
-        if (expected == null) {
-            return goals;
-        }
-        if (expected.p99Ms() != null) {
-            goals.add(new Report.Goal(
-                    group.name(), "p99_ms", group.p99Ms(), expected.p99Ms(), group.p99Ms() <= expected.p99Ms()));
-        }
-        if (expected.worstSecondP99Ms() != null) {
-            goals.add(new Report.Goal(
-                    group.name(),
-                    "worst_second_p99_ms",
-                    group.worstSecondP99Ms(),
-                    expected.worstSecondP99Ms(),
-                    group.worstSecondP99Ms() <= expected.worstSecondP99Ms()));
-        }
-        if (expected.minSuccessRatio() != null) {
-            goals.add(new Report.Goal(
-                    group.name(),
-                    "min_success_ratio",
-                    group.successRatio(),
-                    expected.minSuccessRatio(),
-                    group.successRatio() >= expected.minSuccessRatio()));
-        }
-        for (Scenario.GoodputGoal goal : expected.minGoodputRps()) {
-            double goodput = group.series().goodput().subList(goal.fromS(), goal.toS()).stream()
-                    .mapToInt(Integer::intValue)
-                    .average()
-                    .orElse(0);
-            goals.add(new Report.Goal(
-                    group.name(),
-                    "min_goodput_rps[" + goal.fromS() + "," + goal.toS() + "]",
-                    roundFigure(goodput),
-                    roundFigure(goal.rps()),
-                    goodput >= goal.rps()));
-        }
-        // Without a request there is no evidence for any goal.
-        return group.offered() > 0
-                ? goals
-                : goals.stream()
-                        .map(goal -> new Report.Goal(goal.model(), goal.measure(), goal.actual(), goal.limit(), false))
-                        .toList();
     }
 
     /** Joins the faults of one kind that began within the same second. */

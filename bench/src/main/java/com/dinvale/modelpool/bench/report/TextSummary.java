@@ -195,6 +195,20 @@ public final class TextSummary {
                                     fault.atS(),
                                     fault.untilS() == null ? "" : formatNumber(fault.untilS()))));
         }
+        for (Report.Shortage shortage : report.shortages()) {
+            addLine(
+                    "shortage   %.1f..%.1f s: %d %s nodes that used %.2f CPUs were left %.2f by %s%s",
+                    shortage.atS(),
+                    shortage.untilS(),
+                    shortage.nodeCount(),
+                    shortage.role(),
+                    shortage.usedCpus(),
+                    shortage.leftCpus(),
+                    shortage.limit().competition() ? "competition" : "affinity",
+                    shortage.resultShare() == null
+                            ? ""
+                            : "; results used " + Math.round(100 * shortage.resultShare()) + "% of that");
+        }
         if (!report.placement().recoveries().isEmpty()) {
             addLine(
                     "reserve    %s",

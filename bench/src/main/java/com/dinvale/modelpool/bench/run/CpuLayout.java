@@ -43,7 +43,8 @@ final class CpuLayout {
         Pool pool = workload.getScenario().pool();
         int slotCount = pool.workers() * pool.workerSlots();
         int spareCount = allowedCpus.size() - 2 - CONTROLLER_CPU_COUNT;
-        boolean cpusPerWorker = burn && slotCount + pool.gateways() <= spareCount;
+        // A worker with a CPU for each slot binds its threads itself, and would so escape a shortage.
+        boolean cpusPerWorker = burn && !workload.withholdsCpu() && slotCount + pool.gateways() <= spareCount;
         if (gatewayCpuCount == null
                 && !cpusPerWorker
                 && allowedCpus.size() < Math.max(MIN_CPUS_TO_PIN, 3 * pool.gateways())) {

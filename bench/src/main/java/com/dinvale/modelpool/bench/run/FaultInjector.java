@@ -11,9 +11,12 @@ import com.dinvale.modelpool.launcher.ClusterNode;
 import com.dinvale.modelpool.launcher.NodeProcesses;
 import com.dinvale.modelpool.launcher.Polling;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -53,15 +56,25 @@ public final class FaultInjector {
 
     /** Begins each of the scenario's faults at its time, on the nodes that {@code victims} returns then. */
     public void runFaults(Function<ScenarioEvent.Fault, List<String>> victims) throws InterruptedException {
-        for (ScenarioEvent event : context.getWorkload().getScenario().events()) {
-            if (event instanceof ScenarioEvent.Fault fault) {
-                context.getClock().sleepUntil(context.getClock().convertScenarioTime(fault.atS()));
-                List<String> ids = victims.apply(fault);
-                if (!ids.isEmpty()) {
-                    context.startTask(() -> runFault(fault, ids));
-                }
+        List<ScenarioEvent.Fault> faults = context.getWorkload().getScenario().events().stream()
+                .filter(ScenarioEvent.Fault.class::isInstance)
+                .map(ScenarioEvent.Fault.class::cast)
+                .sorted(Comparator.comparingDouble(FaultInjector::computeFirstSecond))
+                .toList();
+        for (ScenarioEvent.Fault fault : faults) {
+            context.getClock().sleepUntil(context.getClock().convertScenarioTime(computeFirstSecond(fault)));
+            List<String> ids = victims.apply(fault);
+            if (!ids.isEmpty()) {
+                context.startTask(
+                        fault.action() == Action.WITHHOLD_CPU
+                                ? new CpuShortage(context, processes, fault, ids)::runShortage
+                                : () -> runFault(fault, ids));
             }
         }
+    }
+
+    private static double computeFirstSecond(ScenarioEvent.Fault fault) {
+        return fault.atS() - (fault.action() == Action.WITHHOLD_CPU ? CpuShortage.BASELINE_SECONDS : 0);
     }
 
     private void runFault(ScenarioEvent.Fault fault, List<String> ids) throws InterruptedException {
@@ -76,7 +89,7 @@ public final class FaultInjector {
         recordBeginning(fault, action, ids);
         if (network != null) {
             network.accept(ids, true);
-        } else if (action != Action.SLOW) {
+        } else if (action == Action.KILL || action == Action.PAUSE) {
             ids.forEach(action == Action.KILL ? processes::killNode : processes::pauseNode);
         }
         printFault(action.getLabel(), ids);
@@ -85,6 +98,8 @@ public final class FaultInjector {
                 durationS == null ? RunClock.NEVER : context.getClock().convertScenarioTime(fault.atS() + durationS);
         if (action == Action.SLOW) {
             slowNodes(fault, ids, endMicros);
+        } else if (action == Action.STALL) {
+            stallNodes(fault, ids, endMicros);
         }
         if (durationS == null) {
             return;
@@ -106,13 +121,36 @@ public final class FaultInjector {
         long periodMicros = Math.round(fault.periodMs() * 1000);
         for (long fromMicros = clock.readMicros(); fromMicros < endMicros; fromMicros += periodMicros) {
             clock.sleepUntil(fromMicros);
-            ids.forEach(processes::pauseNode);
-            try {
-                clock.sleepUntil(
-                        Math.min(endMicros, fromMicros + Math.round(fault.stoppedShare() * (double) periodMicros)));
-            } finally {
-                ids.forEach(processes::resumeNode);
-            }
+            pauseUntil(ids, Math.min(endMicros, fromMicros + Math.round(fault.stoppedShare() * (double) periodMicros)));
+        }
+    }
+
+    private void stallNodes(ScenarioEvent.Fault fault, List<String> ids, long endMicros) {
+        ScenarioEvent.Stalls stalls = Objects.requireNonNull(fault.stalls());
+        double meanGapMicros = 1000 * (stalls.minMs() + stalls.maxMs()) / 2 * (1 / fault.stoppedShare() - 1);
+        RunClock clock = context.getClock();
+        for (List<String> group :
+                stalls.together() ? List.of(ids) : ids.stream().map(List::of).toList()) {
+            SplittableRandom random = new SplittableRandom(
+                    Objects.hash(context.getWorkload().getScenario().seed(), fault.atS(), group.getFirst()));
+            context.startTask(() -> {
+                double micros = (double) clock.readMicros() + meanGapMicros * random.nextExponential();
+                while (micros < (double) endMicros) {
+                    clock.sleepUntil((long) micros);
+                    micros += 1000 * (stalls.minMs() + random.nextDouble() * (stalls.maxMs() - stalls.minMs()));
+                    pauseUntil(group, Math.min(endMicros, (long) micros));
+                    micros += meanGapMicros * random.nextExponential();
+                }
+            });
+        }
+    }
+
+    private void pauseUntil(List<String> ids, long untilMicros) throws InterruptedException {
+        ids.forEach(processes::pauseNode);
+        try {
+            context.getClock().sleepUntil(untilMicros);
+        } finally {
+            ids.forEach(processes::resumeNode);
         }
     }
 

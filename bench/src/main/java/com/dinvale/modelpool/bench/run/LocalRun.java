@@ -121,18 +121,16 @@ public final class LocalRun {
                     + "; the scenario's events are skipped and no promise is checked");
         }
         boolean burn = compute.equals("burn");
+        Workload workload = new Workload(scenario, sizeScale, compute);
         cpuSets = !external
                         && Objects.requireNonNullElse(
                                 options.pinCpus,
                                 options.gatewayCpuCount != null
+                                        || workload.withholdsCpu()
                                         || pool.workers() >= MIN_WORKERS_TO_PIN
                                         || (burn && sizeScale == 1))
                 ? CpuLayout.divideCpus(
-                        Machine.listAllowedCpus(),
-                        new Workload(scenario, sizeScale, compute),
-                        burn,
-                        protocol == Protocol.PROXY,
-                        options.gatewayCpuCount)
+                        Machine.listAllowedCpus(), workload, burn, protocol == Protocol.PROXY, options.gatewayCpuCount)
                 : Map.of();
         if (!cpuSets.isEmpty()) {
             notes.add(CpuLayout.describeLayout(cpuSets));

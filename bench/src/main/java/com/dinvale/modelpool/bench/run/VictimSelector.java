@@ -35,6 +35,10 @@ public final class VictimSelector {
     public List<String> selectVictims(ScenarioEvent.Fault fault, StatusView status) {
         List<String> candidates = new ArrayList<>(workload.listNodeIds(fault.role()));
         Collections.shuffle(candidates, random.split());
+        if (fault.action() == Action.WITHHOLD_CPU) {
+            // It can be combined with any fault.
+            return candidates.subList(0, fault.count());
+        }
         Set<String> held = fault.holding() == null
                 ? Set.of()
                 : workload.selectModels(fault.holding()).stream()

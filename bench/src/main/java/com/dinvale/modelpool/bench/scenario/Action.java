@@ -9,6 +9,10 @@ public enum Action {
     PARTITION,
     /** SIGSTOP for a share of every period. */
     SLOW,
+    /** SIGSTOP at random times and for random lengths. */
+    STALL,
+    /** Fewer CPUs, or competing processes on them. */
+    WITHHOLD_CPU,
     /** SIGTERM and a new start, one batch of nodes after another. */
     RESTART,
     SET_QUOTA,

@@ -56,6 +56,7 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                                 goal.p99Ms(),
                                 goal.worstSecondP99Ms(),
                                 goal.minSuccessRatio(),
+                                goal.maxDeadlineRatio(),
                                 goal.minGoodputRps().stream()
                                         .map(window -> new GoodputGoal(
                                                 window.fromS() + extensionS,
@@ -127,14 +128,19 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                     events.add(new Change(change.atS(), change.action(), change.model(), scaleRate(change.quotaRps())));
                 case RandomFaults series -> drawFaults(series, pool, random, events);
                 case Fault fault
-                when fault.role() == NodeRole.WORKER ->
+                when fault.role() == NodeRole.WORKER && fault.action() != Action.WITHHOLD_CPU ->
                     workerFaultsByTime
                             .computeIfAbsent(fault.atS(), time -> new ArrayList<>())
                             .add(fault);
                 case Fault fault -> {
                     int nodeCount = Workload.countNodes(pool, fault.role());
                     events.add(copyWithCount(
-                            fault, Math.clamp(fault.count() + Math.round(fault.fraction() * nodeCount), 1, nodeCount)));
+                            fault,
+                            Math.clamp(
+                                    Math.round(fault.count() * (fault.role() == NodeRole.WORKER ? scale : 1)
+                                            + fault.fraction() * nodeCount),
+                                    1,
+                                    nodeCount)));
                 }
             }
         }
@@ -168,6 +174,7 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
 
     private Fault copyWithCount(Fault fault, int count) {
         Double durationS = fault.durationS();
+        ScenarioEvent.CpuLimit limit = fault.cpuLimit();
         return new Fault(
                 fault.atS(),
                 fault.action(),
@@ -180,7 +187,12 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                 fault.wipeDisk(),
                 Math.min(count, fault.batches()),
                 fault.stoppedShare(),
-                fault.periodMs());
+                fault.periodMs(),
+                fault.stalls(),
+                limit == null
+                        ? null
+                        : new ScenarioEvent.CpuLimit(
+                                limit.competition(), limit.cpus() * scale, limit.shareOfUse(), limit.minResultShare()));
     }
 
     private static void drawFaults(
@@ -211,7 +223,9 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                     wipeDisk,
                     1,
                     0,
-                    0));
+                    0,
+                    null,
+                    null));
             atS += durationS + series.meanGapS() * (0.5 + random.nextDouble());
         }
     }

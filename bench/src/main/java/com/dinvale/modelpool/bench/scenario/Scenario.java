@@ -95,6 +95,7 @@ public record Scenario(
             @Nullable Double p99Ms,
             @Nullable Double worstSecondP99Ms,
             @Nullable Double minSuccessRatio,
+            @Nullable Double maxDeadlineRatio,
             List<GoodputGoal> minGoodputRps) {}
 
     public record GoodputGoal(int fromS, int toS, double rps) {}

@@ -21,7 +21,7 @@ public sealed interface ScenarioEvent {
      * @param count number of victims; in a scaled scenario it includes {@code fraction}
      * @param durationS null if the fault lasts for good
      * @param batches into how many consecutive batches a restart divides its nodes
-     * @param stoppedShare the part of every {@code periodMs} for which {@link Action#SLOW} stops a node
+     * @param stoppedShare the part of the time for which {@link Action#SLOW} or {@link Action#STALL} stops a node
      */
     record Fault(
             double atS,
@@ -35,8 +35,27 @@ public sealed interface ScenarioEvent {
             boolean wipeDisk,
             int batches,
             double stoppedShare,
-            double periodMs)
+            double periodMs,
+            @Nullable Stalls stalls,
+            @Nullable CpuLimit cpuLimit)
             implements ScenarioEvent {}
+
+    /**
+     * The lengths of the stalls of {@link Action#STALL}, which are uniform. The gaps between them are exponential.
+     *
+     * @param together whether all victims stall at the same times
+     */
+    record Stalls(double minMs, double maxMs, boolean together) {}
+
+    /**
+     * What {@link Action#WITHHOLD_CPU} leaves to its victims together.
+     *
+     * @param competition whether other processes take the rest, in place of a smaller affinity mask
+     * @param cpus 0 if {@code shareOfUse} applies
+     * @param shareOfUse of the CPU time that the victims used just before
+     * @param minResultShare the part of what is left that results should use, with {@code burn}; 0 for no goal
+     */
+    record CpuLimit(boolean competition, double cpus, double shareOfUse, double minResultShare) {}
 
     /**
      * A change to the pool.

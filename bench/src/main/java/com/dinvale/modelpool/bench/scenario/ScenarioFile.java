@@ -30,6 +30,12 @@ public final class ScenarioFile {
             "month-end",
             "month-end-production",
             "month-end-lean",
+            "month-end-tight-cpu",
+            "cpu-half-affinity",
+            "cpu-quarter-affinity",
+            "cpu-half-competition",
+            "cpu-quarter-competition",
+            "stalls",
             "month-end-empty-disks",
             "month-end-standby",
             "gateway-faults",
@@ -238,13 +244,15 @@ public final class ScenarioFile {
                     case KILL -> "role count fraction holding leader duration_s wipe_disk";
                     case PAUSE, PARTITION -> "role count fraction holding leader duration_s";
                     case SLOW -> "role count fraction holding leader duration_s stopped_share period_ms";
+                    case STALL -> "role count fraction holding leader duration_s stopped_share min_ms max_ms together";
+                    case WITHHOLD_CPU -> "role count fraction duration_s by cpus share_of_use min_result_share";
                     case RESTART -> "role count fraction holding leader wipe_disk batches";
                     case SET_QUOTA -> "model quota_rps";
                     case ROLL_OUT, REVOKE_PREVIOUS -> "model";
                     case RANDOM_FAULTS -> "until_s mean_gap_s max_duration_s fraction roles";
                 });
         return switch (action) {
-            case KILL, PAUSE, PARTITION, SLOW, RESTART -> parseFault(event, atS, action);
+            case KILL, PAUSE, PARTITION, SLOW, STALL, WITHHOLD_CPU, RESTART -> parseFault(event, atS, action);
             case SET_QUOTA, ROLL_OUT, REVOKE_PREVIOUS ->
                 new ScenarioEvent.Change(
                         atS,
@@ -284,12 +292,39 @@ public final class ScenarioFile {
                 event.getChild("duration_s").findNumber(0, MAX_SECONDS),
                 event.getChild("wipe_disk").readBoolean(false),
                 event.getChild("batches").readInteger(1, MAX_COUNT, MAX_COUNT),
-                action == Action.SLOW ? event.getChild("stopped_share").readNumber(0, 1) : 0,
-                action == Action.SLOW ? event.getChild("period_ms").readNumber(1, MAX_MILLIS) : 0);
+                action == Action.SLOW || action == Action.STALL
+                        ? event.getChild("stopped_share").readNumber(0, 1)
+                        : 0,
+                action == Action.SLOW ? event.getChild("period_ms").readNumber(1, MAX_MILLIS) : 0,
+                action == Action.STALL ? parseStalls(event) : null,
+                action == Action.WITHHOLD_CPU ? parseCpuLimit(event) : null);
+    }
+
+    private static ScenarioEvent.Stalls parseStalls(Field event) {
+        double minMs = event.getChild("min_ms").readNumber(1, MAX_MILLIS);
+        return new ScenarioEvent.Stalls(
+                minMs,
+                event.getChild("max_ms").readNumber(minMs, MAX_MILLIS),
+                event.getChild("together").readBoolean(false));
+    }
+
+    private static ScenarioEvent.CpuLimit parseCpuLimit(Field event) {
+        Field cpus = event.getChild("cpus");
+        Field share = event.getChild("share_of_use");
+        if (cpus.isAbsent() == share.isAbsent()) {
+            throw share.createError("given if, and only if, cpus is left out");
+        }
+        return new ScenarioEvent.CpuLimit(
+                event.getChild("by")
+                        .readChoice(List.of("affinity", "competition"), label -> label)
+                        .equals("competition"),
+                cpus.readNumber(0.01, 4096, 0),
+                share.readNumber(0.01, 100, 0),
+                event.getChild("min_result_share").readNumber(0, 1, 0));
     }
 
     private Expectation parseExpectation(Field expectation) {
-        expectation.checkKeys("p99_ms worst_second_p99_ms min_success_ratio min_goodput_rps");
+        expectation.checkKeys("p99_ms worst_second_p99_ms min_success_ratio max_deadline_ratio min_goodput_rps");
         List<GoodputGoal> goals = new ArrayList<>();
         for (Field goal : expectation.getChild("min_goodput_rps").getElements(0)) {
             List<Field> values = readTuple(goal, 3, "[from_second, to_second, mean rate]");
@@ -303,6 +338,7 @@ public final class ScenarioFile {
                 expectation.getChild("p99_ms").findNumber(0, MAX_MILLIS),
                 expectation.getChild("worst_second_p99_ms").findNumber(0, MAX_MILLIS),
                 expectation.getChild("min_success_ratio").findNumber(0, 1),
+                expectation.getChild("max_deadline_ratio").findNumber(0, 1),
                 goals);
     }
 

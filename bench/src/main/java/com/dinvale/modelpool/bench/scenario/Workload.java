@@ -81,6 +81,11 @@ public final class Workload {
                 .toList();
     }
 
+    public boolean withholdsCpu() {
+        return scenario.events().stream()
+                .anyMatch(event -> event instanceof ScenarioEvent.Fault fault && fault.cpuLimit() != null);
+    }
+
     public Scenario getScenario() {
         return scenario;
     }

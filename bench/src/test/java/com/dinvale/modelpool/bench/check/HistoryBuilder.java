@@ -57,7 +57,7 @@ public final class HistoryBuilder {
                 smoke.events(),
                 Map.of(
                         "receipt-triage",
-                        new Scenario.Expectation(40.0, null, null, List.of(new Scenario.GoodputGoal(0, 2, 50)))));
+                        new Scenario.Expectation(40.0, null, null, null, List.of(new Scenario.GoodputGoal(0, 2, 50)))));
         file = directory.resolve(HistoryWriter.FILE_NAME);
         writer = new HistoryWriter(
                 file,
