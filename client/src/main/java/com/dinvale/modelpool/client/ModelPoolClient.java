@@ -70,6 +70,7 @@ public final class ModelPoolClient implements AutoCloseable {
         headerFields = WireFormat.createHeaderFields(builder.clientKey);
         RouterSettings settings = new RouterSettings(
                 builder.addresses,
+                builder.zone,
                 new Connector(NioSocketChannel.class, builder.tlsContexts),
                 budget,
                 builder.discovery,
@@ -182,6 +183,7 @@ public final class ModelPoolClient implements AutoCloseable {
         private final List<Address> addresses;
         private @Nullable Supplier<SslContext> tlsContexts;
         private @Nullable String clientKey;
+        private String zone = "";
         private boolean retryOverloads = true;
         private boolean discovery = true;
         private Executor callbackExecutor = Thread::startVirtualThread;
@@ -211,6 +213,12 @@ public final class ModelPoolClient implements AutoCloseable {
                 throw new InvalidInputException("a client key has 1 to 4096 printable ASCII characters");
             }
             clientKey = key.strip();
+            return this;
+        }
+
+        /** Makes the client prefer the gateways that have this {@code --zone}. It has no effect without discovery. */
+        public Builder setZone(String zone) {
+            this.zone = zone;
             return this;
         }
 

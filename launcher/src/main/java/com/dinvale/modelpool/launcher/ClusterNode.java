@@ -18,7 +18,22 @@ public record ClusterNode(
         @Nullable String namespace,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String grpc,
         String http,
-        String logFile) {
+        String logFile,
+        @Nullable String zone) {
+    /** Creates a node without a zone. */
+    public ClusterNode(
+            String id,
+            String role,
+            long pid,
+            List<String> command,
+            String dataDir,
+            @Nullable String namespace,
+            @Nullable String grpc,
+            String http,
+            String logFile) {
+        this(id, role, pid, command, dataDir, namespace, grpc, http, logFile, null);
+    }
+
     public boolean hasRole(NodeRole expected) {
         return role.equals(expected.getLabel());
     }
@@ -42,10 +57,11 @@ public record ClusterNode(
                 namespace,
                 grpc,
                 http,
-                relocatePath.apply(logFile));
+                relocatePath.apply(logFile),
+                zone);
     }
 
     ClusterNode withPid(long newPid) {
-        return new ClusterNode(id, role, newPid, command, dataDir, namespace, grpc, http, logFile);
+        return new ClusterNode(id, role, newPid, command, dataDir, namespace, grpc, http, logFile, zone);
     }
 }

@@ -2,12 +2,16 @@ package com.dinvale.modelpool.launcher;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shape of a cluster.
  *
+ * @param zones over how many zones the nodes of each role are spread; 0 for none
  * @param storeBandwidth bytes per second
  * @param workerBandwidth bytes per second of a worker's artifact traffic, in each direction
  * @param cpuSets CPU lists such as {@code 2-5}, by node id or else by role label; other nodes are not pinned
@@ -17,6 +21,7 @@ public record ClusterSpec(
         int workers,
         int gateways,
         int controllers,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int zones,
         int workerSlots,
         long workerMemory,
         int workerMaxModels,
@@ -26,6 +31,7 @@ public record ClusterSpec(
         boolean tls,
         Map<String, String> cpuSets,
         Map<String, List<String>> nodeOptions) {
+    public static final int MAX_ZONES = 16;
     public static final long DEFAULT_STORE_BANDWIDTH = 10_000_000_000L;
     public static final long DEFAULT_WORKER_BANDWIDTH = 1_250_000_000L;
 
@@ -37,6 +43,9 @@ public record ClusterSpec(
         checkRange("--worker-max-models", workerMaxModels, 1024);
         checkRange("--store-bandwidth", storeBandwidth, Long.MAX_VALUE);
         checkRange("--worker-bandwidth", workerBandwidth, Long.MAX_VALUE);
+        if (zones < 0 || zones > MAX_ZONES) {
+            throw new InvalidInputException("--zones is " + zones + "; it must be from 0 to " + MAX_ZONES);
+        }
         if (controllers != 1 && controllers != 3 && controllers != 5) {
             throw new InvalidInputException("--controllers is " + controllers + "; it must be 1, 3 or 5");
         }
@@ -48,6 +57,7 @@ public record ClusterSpec(
                 workers,
                 gateways,
                 controllers,
+                0,
                 2,
                 1L << 30,
                 3,
@@ -64,6 +74,7 @@ public record ClusterSpec(
                 workers,
                 gateways,
                 controllers,
+                zones,
                 slots,
                 memory,
                 maxModels,
@@ -80,6 +91,7 @@ public record ClusterSpec(
                 workers,
                 gateways,
                 controllers,
+                zones,
                 workerSlots,
                 workerMemory,
                 workerMaxModels,
@@ -96,6 +108,7 @@ public record ClusterSpec(
                 workers,
                 gateways,
                 controllers,
+                zones,
                 workerSlots,
                 workerMemory,
                 workerMaxModels,
@@ -115,6 +128,15 @@ public record ClusterSpec(
             case STORE -> 1;
             case MONITOR -> 0;
         };
+    }
+
+    /** Returns the zone of a role's node {@code index}, or null. The store stands for an object store, which is in no zone. */
+    public static @Nullable String findZone(NodeRole role, int index, int zoneCount) {
+        return zoneCount == 0 || role == NodeRole.STORE ? null : formatZone(index % zoneCount);
+    }
+
+    public static String formatZone(int index) {
+        return "zone-" + index;
     }
 
     private static void checkRange(String option, long value, long maximum) {

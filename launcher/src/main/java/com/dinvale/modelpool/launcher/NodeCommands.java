@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +82,12 @@ public final class NodeCommands {
         String authorityFile = spec.tls()
                 ? getTlsDirectory().resolve(TlsCredentials.AUTHORITY_FILE).toString()
                 : null;
+        Map<NodeRole, Integer> counts = new EnumMap<>(NodeRole.class);
+        List<ClusterNode> nodes = new ArrayList<>();
+        for (NodeLocation location : locations) {
+            int index = counts.merge(location.role(), 1, Integer::sum) - 1;
+            nodes.add(createNode(location, ClusterSpec.findZone(location.role(), index, spec.zones())));
+        }
         return new ClusterManifest(
                 ClusterManifest.FORMAT_VERSION,
                 getTokenFile().toString(),
@@ -88,10 +96,10 @@ public final class NodeCommands {
                 bootstrapped,
                 spec,
                 network,
-                locations.stream().map(this::createNode).toList());
+                nodes);
     }
 
-    private ClusterNode createNode(NodeLocation location) {
+    private ClusterNode createNode(NodeLocation location, @Nullable String zone) {
         String role = location.role().getLabel();
         Path dataDirectory = directory.resolve("nodes").resolve(location.id());
         List<Object> command = new ArrayList<>();
@@ -129,6 +137,9 @@ public final class NodeCommands {
         if (!loopback && !spec.tls() && location.role() == NodeRole.GATEWAY) {
             command.add("--allow-anonymous");
         }
+        if (zone != null) {
+            command.addAll(List.of("--zone", zone));
+        }
         command.addAll(createRoleOptions(location));
         command.addAll(spec.nodeOptions().getOrDefault(role, List.of()));
         return new ClusterNode(
@@ -140,7 +151,8 @@ public final class NodeCommands {
                 location.namespace(),
                 location.role() == NodeRole.GATEWAY ? location.getRoleAddress().toString() : null,
                 location.getHttpAddress().toString(),
-                directory.resolve("logs").resolve(location.id() + ".log").toString());
+                directory.resolve("logs").resolve(location.id() + ".log").toString(),
+                zone);
     }
 
     private List<Object> createRoleOptions(NodeLocation location) {

@@ -38,6 +38,17 @@ class ClusterManifestTest {
         assertThat(ClusterManifest.readFrom(renamed)).isEqualTo(createManifest(renamed, "127.0.0.1:9000"));
     }
 
+    @Test
+    void fileOfAReleaseWithoutZonesOpens(@TempDir Path directory) throws IOException {
+        ClusterManifest manifest = createManifest(directory, "127.0.0.1:9000");
+        manifest.writeTo(directory);
+        Path file = directory.resolve("cluster.json");
+        Files.writeString(file, Files.readString(file).replaceAll(",\\s*\"zones?\" : \\w+", ""));
+
+        assertThat(Files.readString(file)).doesNotContain("\"zone");
+        assertThat(ClusterManifest.readFrom(directory)).isEqualTo(manifest);
+    }
+
     private static ClusterManifest createManifest(Path directory, String address) {
         ClusterNode store = new ClusterNode(
                 "store-0",

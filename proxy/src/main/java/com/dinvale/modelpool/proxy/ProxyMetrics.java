@@ -35,6 +35,12 @@ final class ProxyMetrics implements MeterBinder {
         registerCounter(registry, "attempts", "Inference requests sent to gateways", counters.attempts);
         registerCounter(registry, "duplicates", "Attempts that repeat one in progress or lost", counters.duplicates);
         registerCounter(registry, "own.replies", "Calls that ended without a gateway's reply", counters.ownReplies);
+        registerCounter(registry, "request.bytes", "Bytes of the bodies of the attempts", counters.requestBytes);
+        registerCounter(
+                registry,
+                "cross.zone.request.bytes",
+                "The part of them that went to another zone",
+                counters.crossZoneRequestBytes);
         Gauge.builder(PREFIX + "buffered.bytes", budget, BufferBudget::getReservedBytes)
                 .description("Bytes reserved for request and reply bodies")
                 .register(registry);

@@ -85,6 +85,7 @@ public final class ProxyNode implements RunningNode {
         GatewayRouter router = new GatewayRouter(
                 new RouterSettings(
                         settings.gatewayAddresses(),
+                        settings.zone(),
                         new Connector(
                                 EpollSocketChannel.class,
                                 authorityFile == null ? null : TlsContexts.trustAuthorityFile(authorityFile)),

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param security applies to the proxy's own listeners
  * @param allowAnonymous whether, off loopback, a request without a key is relayed
+ * @param zone the zone whose gateways are preferred; empty for none
  * @param authorityFile selects TLS to the gateways
  * @param discovery whether gateways beyond {@code gatewayAddresses} are found and used
  * @param bulkThreadCount threads that send the large requests of models that are not critical
@@ -22,6 +23,7 @@ public record ProxySettings(
         Security security,
         boolean allowAnonymous,
         List<Address> gatewayAddresses,
+        String zone,
         @Nullable Path authorityFile,
         boolean discovery,
         int bulkThreadCount,

@@ -81,6 +81,7 @@ class ProxyTest {
                 security,
                 false,
                 Stream.of(gateways).map(gateway -> gateway.address).toList(),
+                "near",
                 null,
                 true,
                 BULK_THREAD_COUNT,
@@ -607,6 +608,34 @@ class ProxyTest {
 
         second.directory = createDirectory("pool", "second", both);
         waitUntil(() -> infer("bulk", "{}").statusCode() == 200 && !second.arrivals.isEmpty());
+    }
+
+    @Test
+    void prefersTheGatewayOfItsZoneWhileThatIsReady() {
+        Map<String, FakeGateway> both = Map.of("first", first, "second", second);
+        first.directory = createDirectory("pool", "first", both).toBuilder()
+                .setZone("near")
+                .build();
+        second.directory = createDirectory("pool", "second", both).toBuilder()
+                .setZone("far")
+                .build();
+        startProxy(first, second);
+
+        waitUntil(() -> {
+            int crossedCount = second.arrivals.size();
+            IntStream.range(0, 100).forEach(_ -> infer("bulk", "{}"));
+            return second.arrivals.size() - crossedCount < 10;
+        });
+        assertThat(readMetric("cross_zone_request_bytes_total"))
+                .isPositive()
+                .isLessThan(readMetric("request_bytes_total"));
+
+        first.directory = first.directory.toBuilder().setReady(false).build();
+        waitUntil(() -> readMetric("gateways_ready") == 2);
+        int localCount = first.arrivals.size();
+        IntStream.range(0, 20)
+                .forEach(_ -> assertThat(infer("bulk", "{}").statusCode()).isEqualTo(200));
+        assertThat(first.arrivals).hasSize(localCount);
     }
 
     @Test

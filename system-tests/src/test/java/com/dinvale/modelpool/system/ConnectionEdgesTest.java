@@ -92,6 +92,7 @@ class ConnectionEdgesTest {
                     security,
                     false,
                     List.of(new Address("127.0.0.1", gateway.frontend.getGrpcPort())),
+                    "",
                     null,
                     false,
                     1,

@@ -51,7 +51,8 @@ final class HostNodes {
                 node.namespace(),
                 node.grpc(),
                 node.http(),
-                node.logFile());
+                node.logFile(),
+                node.zone());
     }
 
     void startNodes(RunContext context, NodeProcesses processes, AdminClient admin) {

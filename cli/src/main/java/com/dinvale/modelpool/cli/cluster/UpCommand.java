@@ -30,7 +30,7 @@ import tools.jackson.databind.JsonNode;
 /** Starts or restarts a local cluster. An option that is not given keeps its saved value. */
 @Command(name = "up", description = "Start a local cluster with the Dinvale models, or restart the one in DIR.")
 public final class UpCommand implements Runnable {
-    private static final ClusterSpec DEFAULTS = ClusterSpec.createSmall(10, 2, 3);
+
     private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
     private static final String PROCESS_RUNTIME_OPTION = "--allow-process-runtime";
 
@@ -45,13 +45,23 @@ public final class UpCommand implements Runnable {
     @Nullable
     Integer workers;
 
-    @Option(names = "--gateways", paramLabel = "N", description = "Number of gateways (default: 2).")
+    @Option(
+            names = "--gateways",
+            paramLabel = "N",
+            description = "Number of gateways (default: 2, or one for each zone).")
     @Nullable
     Integer gateways;
 
     @Option(names = "--controllers", paramLabel = "N", description = "Number of controllers: 1, 3 or 5 (default: 3).")
     @Nullable
     Integer controllers;
+
+    @Option(
+            names = "--zones",
+            paramLabel = "N",
+            description = "Spread the nodes of each role over this many zones (default: none).")
+    @Nullable
+    Integer zones;
 
     @Option(names = "--worker-slots", paramLabel = "N", description = "Execution slots per worker (default: 2).")
     @Nullable
@@ -101,7 +111,11 @@ public final class UpCommand implements Runnable {
     @Override
     public void run() {
         ClusterManifest previous = ClusterManifest.existsIn(directory) ? ClusterManifest.readFrom(directory) : null;
-        ClusterSpec spec = createSpec(previous == null ? DEFAULTS : previous.spec());
+        ClusterSpec spec = createSpec(
+                previous == null
+                        ? ClusterSpec.createSmall(
+                                10, Math.clamp(requireNonNullElse(zones, 0), 2, ClusterSpec.MAX_ZONES), 3)
+                        : previous.spec());
         Path lockFile = Directories.createDirectory(directory).resolve("up.lock");
         try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             // Two runs would overwrite each other's manifest, and leave nodes that 'down' cannot find.
@@ -154,6 +168,7 @@ public final class UpCommand implements Runnable {
                 requireNonNullElse(workers, saved.workers()),
                 requireNonNullElse(gateways, saved.gateways()),
                 requireNonNullElse(controllers, saved.controllers()),
+                requireNonNullElse(zones, saved.zones()),
                 requireNonNullElse(workerSlots, saved.workerSlots()),
                 requireNonNullElse(workerMemory, saved.workerMemory()),
                 requireNonNullElse(workerMaxModels, saved.workerMaxModels()),
@@ -178,7 +193,8 @@ public final class UpCommand implements Runnable {
         System.out.println("The cluster in " + cluster.getDirectory() + " is serving, with "
                 + manifest.spec().workers() + " workers.");
         for (ClusterNode gateway : manifest.selectNodes(NodeRole.GATEWAY)) {
-            System.out.println("  " + gateway.id() + "  REST " + scheme + gateway.http() + "  gRPC " + gateway.grpc());
+            System.out.println("  " + gateway.id() + "  REST " + scheme + gateway.http() + "  gRPC " + gateway.grpc()
+                    + (gateway.zone() == null ? "" : "  " + gateway.zone()));
         }
         System.out.println("  admin API  " + scheme
                 + manifest.getControllerAddresses().getFirst() + "  token in " + manifest.adminTokenFile());

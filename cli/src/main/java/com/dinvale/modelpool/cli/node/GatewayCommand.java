@@ -133,7 +133,7 @@ public final class GatewayCommand extends NodeCommand {
                         checkThreadCount(
                                 "--critical-io-threads", Objects.requireNonNullElse(criticalIoThreads, ioThreads)),
                         checkThreadCount("--io-threads", ioThreads),
-                        new RoutingOptions(settings.id(), hedging),
+                        new RoutingOptions(settings.id(), settings.zone(), hedging),
                         accessLogRatio,
                         SPAN_VARIABLES.stream().anyMatch(System.getenv()::containsKey),
                         drainDelay,

@@ -52,6 +52,12 @@ abstract class NodeCommand implements Callable<Integer> {
     @Nullable
     Path tlsDirectory;
 
+    @Option(
+            names = "--zone",
+            description =
+                    "Failure zone. Pinned replicas are spread over zones, and traffic stays in its zone while that has capacity.")
+    String zone = "";
+
     @Option(names = "--plaintext", description = "Allow listeners without TLS off loopback.")
     boolean plaintext;
 
@@ -123,6 +129,7 @@ abstract class NodeCommand implements Callable<Integer> {
                 host,
                 advertisedHost != null ? advertisedHost : host,
                 httpPort != null ? httpPort : defaultHttpPort,
-                new Security(tlsDirectory, plaintext));
+                new Security(tlsDirectory, plaintext),
+                zone);
     }
 }

@@ -51,6 +51,12 @@ public final class ProxyCommand implements Callable<Integer> {
             description = "Whether the gateways that the given ones name are used too (default: ${DEFAULT-VALUE}).")
     boolean discovery = true;
 
+    @Option(
+            names = "--zone",
+            description =
+                    "Prefer the gateways of this zone while they are healthy. It has no effect without discovery.")
+    String zone = "";
+
     @Option(names = "--host", description = "Address to listen on (default: ${DEFAULT-VALUE}).")
     String host = "127.0.0.1";
 
@@ -129,6 +135,7 @@ public final class ProxyCommand implements Callable<Integer> {
                 Security.createWithoutLinks(tlsDirectory, plaintext),
                 allowAnonymous,
                 addresses,
+                zone,
                 authorityFile != null || local == null ? authorityFile : local.findAuthorityFile(),
                 discovery,
                 bulkThreadCount,

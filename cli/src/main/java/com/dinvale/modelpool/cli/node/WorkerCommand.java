@@ -53,9 +53,6 @@ public final class WorkerCommand extends NodeCommand {
     @Option(names = "--max-models", paramLabel = "N", description = "Limit on replicas (default: ${DEFAULT-VALUE}).")
     int maxModels = 8;
 
-    @Option(names = "--zone", description = "Failure zone; a model's pinned replicas are spread over zones.")
-    String zone = "";
-
     @Option(
             names = "--cpu-isolation",
             paramLabel = "MODE",

@@ -29,6 +29,9 @@ final class Gateway {
     /** On the lane's clock. */
     long lastResultNanos = Long.MIN_VALUE;
 
+    /** As it last reported; empty if it has none. */
+    String zone = "";
+
     private final Context context;
     private final Address address;
     private final boolean discovered;

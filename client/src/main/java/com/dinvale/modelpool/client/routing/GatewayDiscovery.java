@@ -151,6 +151,7 @@ final class GatewayDiscovery {
     }
 
     private void applyDirectory(Member member, GatewayDirectory directory) {
+        member.gateway.zone = directory.getZone();
         member.gateway.setDegraded(directory.getDegraded());
         member.gateway.setReady(directory.getReady());
         if (directory.getClusterId().isEmpty()) {

@@ -28,9 +28,15 @@ final class GatewaySelector {
 
     private final SlownessDetector detector;
     private final List<Gateway> gateways = new ArrayList<>();
-    private int nextIndex = ThreadLocalRandom.current().nextInt(1 << 20);
+    private final String zone;
+    private final Rotation allGateways = new Rotation();
+    private final Rotation localGateways = new Rotation();
+    private final Rotation remoteGateways = new Rotation();
+    private long selectionCount;
 
-    GatewaySelector(SlownessDetector detector) {
+    /** {@code zone} is the caller's; empty for none. */
+    GatewaySelector(SlownessDetector detector, String zone) {
+        this.zone = zone;
         this.detector = detector;
     }
 
@@ -49,29 +55,60 @@ final class GatewaySelector {
         }
     }
 
-    /** Selects in turn among the connected gateways in the best condition. */
+    /** Whether a call to {@code gateway} stays in the caller's zone. For a caller without a zone, every call does. */
+    boolean isLocal(Gateway gateway) {
+        return zone.isEmpty() || zone.equals(gateway.zone);
+    }
+
+    /**
+     * Selects in turn among the connected gateways in the best condition, preferably in the caller's zone. A gateway is
+     * found slow only by comparison, so a few calls go to the other zones; and a full share while evidence against a local
+     * gateway builds up, which also relieves one that is overloaded.
+     */
     @Nullable
     Selection selectGateway(int bodyBytes, Predicate<Gateway> excluded) {
-        long nowNanos = System.nanoTime();
-        Selection best = null;
-        int startIndex = nextIndex;
-        for (int count = 1; count <= gateways.size(); count++) {
-            int index = (startIndex + count) % gateways.size();
-            Gateway gateway = gateways.get(index);
-            GatewayConnection connection = gateway.findConnection(bodyBytes);
-            if (connection == null || excluded.test(gateway)) {
-                continue;
-            }
-            Condition condition = getCondition(gateway, connection, nowNanos);
-            if (best == null || condition.isBetterThan(best.condition())) {
-                best = new Selection(gateway, connection, condition);
-                nextIndex = index;
-            }
-            if (condition == Condition.HEALTHY) {
-                break;
-            }
+        if (zone.isEmpty()) {
+            return allGateways.selectNext(bodyBytes, excluded);
         }
-        return best;
+        boolean reference = selectionCount++ % Thresholds.DEFAULT.referenceInterval() == 0;
+        Selection preferred = reference
+                ? remoteGateways.selectNext(bodyBytes, gateway -> isLocal(gateway) || excluded.test(gateway))
+                : localGateways.selectNext(bodyBytes, gateway -> !isLocal(gateway) || excluded.test(gateway));
+        if (preferred != null
+                && preferred.condition() == Condition.HEALTHY
+                && !detector.isSuspected(preferred.gateway().getAddress())) {
+            return preferred;
+        }
+        return allGateways.selectNext(bodyBytes, excluded);
+    }
+
+    /** A position in the list of gateways. */
+    private final class Rotation {
+        private int nextIndex = ThreadLocalRandom.current().nextInt(1 << 20);
+
+        @Nullable
+        Selection selectNext(int bodyBytes, Predicate<Gateway> excluded) {
+            long nowNanos = System.nanoTime();
+            Selection best = null;
+            int startIndex = nextIndex;
+            for (int count = 1; count <= gateways.size(); count++) {
+                int index = (startIndex + count) % gateways.size();
+                Gateway gateway = gateways.get(index);
+                GatewayConnection connection = gateway.findConnection(bodyBytes);
+                if (connection == null || excluded.test(gateway)) {
+                    continue;
+                }
+                Condition condition = getCondition(gateway, connection, nowNanos);
+                if (best == null || condition.isBetterThan(best.condition())) {
+                    best = new Selection(gateway, connection, condition);
+                    nextIndex = index;
+                }
+                if (condition == Condition.HEALTHY) {
+                    break;
+                }
+            }
+            return best;
+        }
     }
 
     private Condition getCondition(Gateway gateway, GatewayConnection connection, long nowNanos) {

@@ -34,7 +34,7 @@ final class Lane {
     private final Map<String, ModelProfile> profiles;
     private final PauseAwareClock clock;
     private final SlownessDetector detector = new SlownessDetector();
-    private final GatewaySelector selector = new GatewaySelector(detector);
+    private final GatewaySelector selector;
     private final GatewayDiscovery discovery;
     private final RoutedCall.Context callContext;
     private final LinkedHashMap<String, ModelState> modelStates = new LinkedHashMap<>(16, 0.75f, true);
@@ -49,6 +49,7 @@ final class Lane {
         this.loop = loop;
         this.settings = settings;
         this.profiles = profiles;
+        selector = new GatewaySelector(detector, settings.zone());
         clock = new PauseAwareClock(System::nanoTime, CHECK_PERIOD_NANOS);
         discovery = new GatewayDiscovery(
                 new Gateway.Context(loop, clock, settings.connector(), () -> loop.execute(this::onConnectionChanged)),

@@ -183,6 +183,11 @@ final class RoutedCall {
         if (request.isInference()) {
             context.counters().attempts.increment();
             context.counters().duplicates.add(duplicate ? 1 : 0);
+            int bodyBytes = request.body().readableBytes();
+            context.counters().requestBytes.add(bodyBytes);
+            context.counters()
+                    .crossZoneRequestBytes
+                    .add(context.selector().isLocal(selection.gateway()) ? 0 : bodyBytes);
         }
         attemptCount++;
         Attempt attempt = new Attempt(selection);

@@ -10,4 +10,9 @@ public final class RouterCounters {
     public final LongAdder duplicates = new LongAdder();
     /** Calls that ended without a reply from a gateway. */
     public final LongAdder ownReplies = new LongAdder();
+
+    /** The bodies of the attempts. */
+    public final LongAdder requestBytes = new LongAdder();
+    /** The part of them that a caller with a zone sent to a gateway outside of it. */
+    public final LongAdder crossZoneRequestBytes = new LongAdder();
 }

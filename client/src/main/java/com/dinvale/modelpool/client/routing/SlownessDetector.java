@@ -56,6 +56,12 @@ final class SlownessDetector {
         return evidence != null && evidence.isAvoided(nowNanos);
     }
 
+    /** Whether there is more evidence against {@code gateway} than one sample can give. */
+    boolean isSuspected(Address gateway) {
+        Evidence evidence = evidenceByGateway.get(gateway);
+        return evidence != null && evidence.units > THRESHOLDS.maxSampleUnits();
+    }
+
     long getAvoidanceCount() {
         return avoidanceCount;
     }

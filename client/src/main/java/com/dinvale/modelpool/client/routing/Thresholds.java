@@ -27,6 +27,7 @@ import java.time.Duration;
  *     return costs two slow calls
  * @param maxFirstAvoidanceNanos the limit of that extension
  * @param maxAvoidanceFactor the limit of the doubling
+ * @param referenceInterval a caller with a zone sends one in this many calls to another zone, to compare latencies
  */
 record Thresholds(
         long checkPeriodNanos,
@@ -46,7 +47,8 @@ record Thresholds(
         long minAvoidanceNanos,
         int minAvoidedCalls,
         long maxFirstAvoidanceNanos,
-        int maxAvoidanceFactor) {
+        int maxAvoidanceFactor,
+        int referenceInterval) {
     static final Thresholds DEFAULT = new Thresholds(
             /* checkPeriodNanos= */ Duration.ofMillis(5).toNanos(),
             /* pingAfterNanos= */ Duration.ofMillis(10).toNanos(),
@@ -65,7 +67,8 @@ record Thresholds(
             /* minAvoidanceNanos= */ Duration.ofSeconds(2).toNanos(),
             /* minAvoidedCalls= */ 50,
             /* maxFirstAvoidanceNanos= */ Duration.ofSeconds(15).toNanos(),
-            /* maxAvoidanceFactor= */ 8);
+            /* maxAvoidanceFactor= */ 8,
+            /* referenceInterval= */ 48);
 
     /** Returns the smallest unit of evidence beside a latency of {@code referenceNanos}. */
     double computeMinUnitNanos(double referenceNanos) {

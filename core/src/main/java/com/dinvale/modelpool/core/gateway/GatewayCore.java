@@ -77,7 +77,14 @@ public final class GatewayCore<P> {
         router = new Router<>(scheduler, random, new RoutingSide(), options);
         slowDetector = new SlowGatewayDetector(scheduler, host);
         coordinator = new GatewayCoordinator(
-                gatewayId, linkAddress, socketId, incarnation, stored, leaseScheduler, new CoordinationSide());
+                gatewayId,
+                options.zone(),
+                linkAddress,
+                socketId,
+                incarnation,
+                stored,
+                leaseScheduler,
+                new CoordinationSide());
     }
 
     public Router<P> getRouter() {

@@ -51,6 +51,7 @@ public final class GatewayCoordinator {
     }
 
     private final GatewayMember self;
+    private final String zone;
     private final long incarnation;
     private final Scheduler clock;
     private final Host host;
@@ -91,6 +92,7 @@ public final class GatewayCoordinator {
     /** {@code incarnation} is random, not 0, and new in every process. {@code socketId} is as in {@link GatewayMember}. */
     public GatewayCoordinator(
             String id,
+            String zone,
             String linkAddress,
             long socketId,
             long incarnation,
@@ -103,6 +105,7 @@ public final class GatewayCoordinator {
                 .setStorageId(stored.storageId())
                 .setSocketId(socketId)
                 .build();
+        this.zone = zone;
         this.incarnation = incarnation;
         this.host = host;
         clock = new ProcessClock(scheduler);
@@ -490,6 +493,7 @@ public final class GatewayCoordinator {
         long nowNanos = clock.getNanos();
         LeaseRequestMessage.Builder report = LeaseRequestMessage.newBuilder()
                 .setIncarnation(incarnation)
+                .setZone(zone)
                 .setLinkAddress(self.getLinkAddress())
                 .setStorageId(self.getStorageId())
                 .setSocketId(self.getSocketId())

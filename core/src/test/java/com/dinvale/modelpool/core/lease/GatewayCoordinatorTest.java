@@ -55,7 +55,7 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
     }
 
     private GatewayCoordinator startGateway(Policy stored) {
-        return new GatewayCoordinator("a", "a:1", 1, INCARNATION, new StoredPolicy(1, stored, false), clock, this);
+        return new GatewayCoordinator("a", "", "a:1", 1, INCARNATION, new StoredPolicy(1, stored, false), clock, this);
     }
 
     private static void sendFromLeader(GatewayCoordinator gateway, Policy policy) {

@@ -51,6 +51,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     private final GatewayCore<ByteBuf> core;
     private final RoutingBackend backend;
     private final NodeHello hello;
+    private final String zone;
     private final PolicyStore store;
     private final Executor loop;
     private final GatewayMesh mesh;
@@ -76,6 +77,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                 this::onPeerMessage,
                 this::isInContact);
         loop = transport.getLoop();
+        zone = settings.zone();
         store = new PolicyStore(settings.dataDirectory().resolve("policy-" + settings.id()));
         String linkAddress = settings.getAdvertisedAddress(mesh.getPort()).toString();
         hello = NodeHello.newBuilder()
@@ -127,6 +129,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                 .setClusterId(policy.getClusterId())
                 .setGatewayId(hello.getNodeId())
                 .setReady(backend.isReady())
+                .setZone(zone)
                 .setDegraded(core.isDegraded());
         for (GatewayMember member : policy.getGatewaysList()) {
             int port = grpcPorts.getOrDefault(member.getId(), 0);
