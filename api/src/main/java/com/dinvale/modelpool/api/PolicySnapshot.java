@@ -152,6 +152,12 @@ public final class PolicySnapshot {
         return next.getRevision() < getRevision() || isForeign(next.policy) ? this : next;
     }
 
+    /** Returns the approval of {@code digest} for any model, or null if none approves it. */
+    public @Nullable ApprovedArtifact findArtifact(String digest) {
+        List<String> names = listApprovingModels(digest);
+        return names.isEmpty() ? null : findApproval(names.getFirst(), digest);
+    }
+
     public List<String> listApprovingModels(String digest) {
         return models.listApprovingModels(digest);
     }

@@ -83,6 +83,28 @@ class AdminCommandsTest {
     }
 
     @Test
+    void mergeAddsAModelAndDeleteRemovesOnlyThatOne() throws IOException {
+        String file = "models: [{name: extra, approved_digests: ['" + oldDigest + "'], quota: {rate: 3}}]";
+        assertThat(applyText(file, "--merge").requireSuccess()).contains("+ extra", "Acknowledged");
+        assertThat(cluster.runCommand(
+                                "diff",
+                                "--merge",
+                                "-f",
+                                directory.resolve("pool.yaml").toString())
+                        .requireSuccess())
+                .startsWith("No changes");
+        AdminClient client = cluster.getAdminClient();
+        assertThat(client.getJson("/v1/pool/models/extra").at("/quota/rate").asInt())
+                .isEqualTo(3);
+
+        client.sendRequest("DELETE", "/v1/pool/models/extra", null).requireSuccess();
+
+        assertThat(client.getJson("/v1/pool").path("models").findValuesAsString("name"))
+                .containsExactly("triage");
+        assertFailure(cluster.runCommand("set", "quota", "extra", "--rate", "1"), 2, "no model 'extra'");
+    }
+
+    @Test
     void badRequestsChangeNothing() {
         AdminClient client = cluster.getAdminClient();
         JsonNode before = client.getJson("/v1/pool");

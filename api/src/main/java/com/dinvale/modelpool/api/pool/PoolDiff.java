@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.api.pool;
 
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,6 +32,13 @@ public final class PoolDiff {
                 .forEach(model ->
                         lines.add("- " + model.getName() + ": remove model, revoke " + ModelSchema.listDigests(model)));
         return lines;
+    }
+
+    /** As the other overload, at the cost of what has changed between two related snapshots. */
+    public static List<String> describeChanges(PolicySnapshot before, PolicySnapshot after) {
+        return describeChanges(
+                before.compareModels(after).changed(),
+                after.compareModels(before).changed());
     }
 
     private static void describeModelChanges(ModelPolicy before, ModelPolicy after, List<String> lines) {

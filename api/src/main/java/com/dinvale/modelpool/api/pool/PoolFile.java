@@ -61,11 +61,15 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models) {
     }
 
     public static PoolFile parseJson(byte[] content) {
+        return parseTree(readJsonTree(content));
+    }
+
+    static @Nullable Object readJsonTree(byte[] content) {
         try {
-            return parseTree(JsonMapper.shared()
+            return JsonMapper.shared()
                     .readerFor(Object.class)
                     .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                    .readValue(content));
+                    .readValue(content);
         } catch (JacksonException e) {
             TokenStreamLocation location = e.getLocation();
             throw new InvalidInputException(

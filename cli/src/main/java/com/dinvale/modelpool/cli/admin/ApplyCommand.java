@@ -23,6 +23,9 @@ public final class ApplyCommand extends ChangeCommand {
     @Option(names = "--prune", description = "Remove the models that the file lacks.")
     boolean prune;
 
+    @Option(names = "--merge", description = "Add or change only the file's models, and keep all others.")
+    boolean merge;
+
     @Option(names = "--reapprove", description = "Allow digests that were revoked.")
     boolean reapprove;
 
@@ -43,10 +46,10 @@ public final class ApplyCommand extends ChangeCommand {
     protected void runCommand(AdminClient client) {
         printChange(sendChange(
                         client,
-                        "/v1/pool",
+                        merge ? "/v1/pool?merge" : "/v1/pool",
                         request.join().body(),
                         request.join().revision(),
-                        new ChangeOptions("apply " + file.getFileName(), prune, reapprove))
+                        new ChangeOptions((merge ? "merge " : "apply ") + file.getFileName(), prune, reapprove))
                 .requireSuccess());
     }
 }

@@ -23,8 +23,8 @@ abstract class ChangeCommand extends AdminCommand {
 
     final AdminReply sendChange(
             AdminClient client, String path, String body, OptionalLong expectedRevision, ChangeOptions options) {
-        String query = "?dry_run=" + dryRun + "&prune=" + options.prune() + "&reapprove=" + options.reapprove()
-                + "&summary=" + encodeUriPart(options.summary());
+        String query = (path.contains("?") ? "&" : "?") + "dry_run=" + dryRun + "&prune=" + options.prune()
+                + "&reapprove=" + options.reapprove() + "&summary=" + encodeUriPart(options.summary());
         Map<String, String> headers = expectedRevision.isPresent()
                 ? Map.of("If-Match", Long.toString(expectedRevision.getAsLong()))
                 : Map.of();
@@ -32,6 +32,11 @@ abstract class ChangeCommand extends AdminCommand {
     }
 
     final void printChange(JsonNode result) {
+        printChange(result, "the pool");
+    }
+
+    /** {@code subject} names what the revision of {@code result} belongs to. */
+    final void printChange(JsonNode result, String subject) {
         JsonNode changes = result.path("changes");
         List<String> lines = new ArrayList<>(changes.valueStream()
                 .limit(MAX_PRINTED_CHANGES)
@@ -41,8 +46,10 @@ abstract class ChangeCommand extends AdminCommand {
             lines.add("... and " + (changes.size() - MAX_PRINTED_CHANGES) + " more");
         }
         String verdict = changes.isEmpty()
-                ? "No changes; the pool is at revision "
-                : dryRun ? "Dry run: the change is valid; the pool stays at revision " : "Acknowledged as revision ";
+                ? "No changes; " + subject + " is at revision "
+                : dryRun
+                        ? "Dry run: the change is valid; " + subject + " stays at revision "
+                        : "Acknowledged as revision ";
         lines.add(verdict + result.path("revision").asLong() + ".");
         printResult(result, String.join("\n", lines));
     }

@@ -2,10 +2,13 @@ package com.dinvale.modelpool.cli.admin;
 
 import com.dinvale.modelpool.api.pool.PoolDiff;
 import com.dinvale.modelpool.api.pool.PoolFile;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -22,17 +25,25 @@ public final class DiffCommand extends AdminCommand {
             description = "YAML or JSON; - is standard input.")
     Path file = Path.of("");
 
+    @Option(names = "--merge", description = "Compare only the file's models, as 'apply --merge' changes them.")
+    boolean merge;
+
     @Override
     protected void runCommand(AdminClient client) {
         PoolFile proposed = PoolFile.readFile(file);
         PoolFile current = GetCommand.fetchPool(client);
         long revision = current.revision().orElseThrow();
-        if (proposed.revision().orElse(revision) != revision) {
+        if (!merge && proposed.revision().orElse(revision) != revision) {
             System.err.println("modelpool: " + file + " has revision "
                     + proposed.revision().getAsLong() + ", but the pool is at revision " + revision
                     + "; 'apply' will refuse it");
         }
-        List<String> changes = PoolDiff.describeChanges(current.models(), proposed.models());
+        Set<String> names = proposed.models().stream().map(ModelPolicy::getName).collect(Collectors.toSet());
+        List<String> changes = PoolDiff.describeChanges(
+                current.models().stream()
+                        .filter(model -> !merge || names.contains(model.getName()))
+                        .toList(),
+                proposed.models());
         printResult(
                 Map.of("revision", revision, "changes", changes),
                 changes.isEmpty()

@@ -1,18 +1,22 @@
 package com.dinvale.modelpool.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.pool.ModelEntry;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.client.admin.AdminReply;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** A read-modify-write of the pool. If another change comes in between, it starts again, so that neither is lost. */
+/** A read-modify-write of one model or of the pool. If another change of it comes in between, it starts again, so that neither is lost. */
 abstract class EditCommand extends ChangeCommand {
     private static final int MAX_ATTEMPTS = 30;
     private static final long MAX_BACKOFF_NANOS = 200_000_000;
@@ -25,28 +29,46 @@ abstract class EditCommand extends ChangeCommand {
             boolean reapprove,
             UnaryOperator<ModelPolicy> edit) {
         for (int attempt = 1; ; attempt++) {
-            PoolFile pool = GetCommand.fetchPool(client);
-            if (name != null
-                    && pool.models().stream().noneMatch(model -> model.getName().equals(name))) {
-                throw new InvalidInputException("the pool has no model '" + name + "'");
-            }
-            List<ModelPolicy> models = pool.models().stream()
-                    .map(model ->
-                            name == null || model.getName().equals(name) ? dropInvalidCanary(edit.apply(model)) : model)
-                    .toList();
-            checkEdit(client, pool.models(), models);
-            AdminReply reply = sendChange(
-                    client,
-                    "/v1/pool",
-                    new PoolFile(pool.revision(), models).formatJson(),
-                    pool.revision(),
-                    new ChangeOptions(summary, false, reapprove));
+            ChangeOptions options = new ChangeOptions(summary, false, reapprove);
+            AdminReply reply =
+                    name == null ? editPool(client, null, options, edit) : editModel(client, name, options, edit);
             if (reply.status() != 412 || attempt == MAX_ATTEMPTS) {
-                printChange(reply.requireSuccess());
+                printChange(reply.requireSuccess(), name == null ? "the pool" : name);
                 return;
             }
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_BACKOFF_NANOS));
         }
+    }
+
+    private AdminReply editPool(
+            AdminClient client, @Nullable String name, ChangeOptions options, UnaryOperator<ModelPolicy> edit) {
+        PoolFile pool = GetCommand.fetchPool(client);
+        if (name != null
+                && pool.models().stream().noneMatch(model -> model.getName().equals(name))) {
+            throw new InvalidInputException("the pool has no model '" + name + "'");
+        }
+        List<ModelPolicy> models = pool.models().stream()
+                .map(model ->
+                        name == null || model.getName().equals(name) ? dropInvalidCanary(edit.apply(model)) : model)
+                .toList();
+        checkEdit(client, pool.models(), models);
+        return sendChange(
+                client, "/v1/pool", new PoolFile(pool.revision(), models).formatJson(), pool.revision(), options);
+    }
+
+    private AdminReply editModel(
+            AdminClient client, String name, ChangeOptions options, UnaryOperator<ModelPolicy> edit) {
+        String path = "/v1/pool/models/" + encodeUriPart(name);
+        AdminReply reply = client.sendRequest("GET", path, null);
+        if (reply.status() == 404) {
+            // During a rolling upgrade, a leader of 0.4.0 has the model, but not the path.
+            return editPool(client, name, options, edit);
+        }
+        long revision = reply.requireSuccess().path("revision").asLong();
+        ModelPolicy before = ModelEntry.parseJson(name, reply.body().getBytes(UTF_8));
+        ModelPolicy after = dropInvalidCanary(edit.apply(before));
+        checkEdit(client, List.of(before), List.of(after));
+        return sendChange(client, path, ModelEntry.formatJson(after), OptionalLong.of(revision), options);
     }
 
     /** A canary ends when its digest is revoked or becomes the active one. */

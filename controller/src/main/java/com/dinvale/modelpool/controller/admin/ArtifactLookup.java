@@ -2,11 +2,13 @@ package com.dinvale.modelpool.controller.admin;
 
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
 
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
-import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,9 +36,17 @@ public final class ArtifactLookup {
     /** The artifacts that the store had among {@code digests}, in a lookup that began at {@code startNanos}. */
     record Result(Set<String> digests, Map<String, ApprovedArtifact> found, long startNanos) {
         /** Returns the artifacts that {@code change} may approve: those that {@code current} or this lookup protects. */
-        Map<String, ApprovedArtifact> collectArtifacts(PoolChange change, Policy current, long nowNanos) {
-            Map<String, ApprovedArtifact> artifacts = PoolChange.indexArtifacts(current);
-            List<String> newDigests = change.selectNewDigests(artifacts.keySet());
+        Map<String, ApprovedArtifact> collectArtifacts(PoolChange change, PolicySnapshot current, long nowNanos) {
+            Map<String, ApprovedArtifact> artifacts = new HashMap<>();
+            List<String> newDigests = new ArrayList<>();
+            for (String digest : change.listDigests()) {
+                ApprovedArtifact approved = current.findArtifact(digest);
+                if (approved == null) {
+                    newDigests.add(digest);
+                } else {
+                    artifacts.put(digest, approved);
+                }
+            }
             if (!digests.containsAll(newDigests)) {
                 throw new IncompleteException(
                         Stream.concat(digests.stream(), newDigests.stream()).collect(Collectors.toSet()));

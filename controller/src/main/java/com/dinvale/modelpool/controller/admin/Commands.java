@@ -1,11 +1,14 @@
 package com.dinvale.modelpool.controller.admin;
 
+import com.dinvale.modelpool.api.ModelChanges;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.ModelEntry;
 import com.dinvale.modelpool.api.pool.PoolDiff;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.Revocation;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
@@ -34,33 +37,54 @@ public final class Commands {
     /** Returns the command that makes {@code changed} the next revision, or null if it equals {@code current}. */
     public static StateCommand.@Nullable Builder createPolicyChange(
             PolicySnapshot current, Policy changed, Author author, String summary) {
-        Policy next = RecentRevocations.recordRevocations(current.getPolicy(), new PolicySnapshot(changed)).toBuilder()
-                .setClusterId(current.getPolicy().getClusterId())
-                .setRevision(current.getRevision() + 1)
-                .build();
-        PolicyUpdate update = new PolicySnapshot(next).createUpdate(current);
-        if (update.getRemovedModelsCount() == 0
-                && update.getPolicy()
-                        .equals(current.getPolicy().toBuilder()
-                                .clearModels()
-                                .clearRevokedDigestIds()
-                                .setRevision(next.getRevision())
-                                .build())) {
+        PolicySnapshot next = changed.getModelsList().equals(current.getPolicy().getModelsList())
+                ? current.replaceSettings(changed.toBuilder())
+                : new PolicySnapshot(changed);
+        return createPolicyChange(current, next, author, summary);
+    }
+
+    /** As the other overload. If {@code changed} is derived from {@code current}, the cost follows what has changed. */
+    public static StateCommand.@Nullable Builder createPolicyChange(
+            PolicySnapshot current, PolicySnapshot changed, Author author, String summary) {
+        long revision = current.getRevision() + 1;
+        ModelChanges changes = changed.compareModels(current);
+        List<ModelPolicy> changedModels = changes.changed().stream()
+                .map(model -> ModelEntry.assignRevision(model, current.findModel(model.getName()), revision))
+                .filter(model -> !model.equals(current.findModel(model.getName())))
+                .toList();
+        Policy.Builder settings =
+                extractSettings(changed).setClusterId(current.getPolicy().getClusterId());
+        if (changedModels.isEmpty()
+                && changes.removed().isEmpty()
+                && settings.build().equals(extractSettings(current).build())) {
             return null;
         }
-        if (computeLimitedSize(next) > Math.max(MAX_POLICY_BYTES, computeLimitedSize(current.getPolicy()))
+        List<Revocation> revocations = RecentRevocations.listRevocations(current, changed);
+        int sizeBytes = computeLimitedSize(changed.getPolicy());
+        if (sizeBytes > MAX_POLICY_BYTES
+                && sizeBytes > computeLimitedSize(current.getPolicy())
                 && !author.equals(Author.SYSTEM)
-                && !isRevocation(current, next)) {
+                && !isRevocation(current, changed.getPolicy())) {
             throw new ChangeRefusedException(
-                    "the policy would have " + computeLimitedSize(next) + " bytes; the limit is " + MAX_POLICY_BYTES);
+                    "the policy would have " + sizeBytes + " bytes; the limit is " + MAX_POLICY_BYTES);
         }
-        List<String> lines = PoolDiff.describeChanges(current.getPolicy().getModelsList(), next.getModelsList());
+        PolicyUpdate.Builder update = PolicyUpdate.newBuilder()
+                .setBaseRevision(current.getRevision())
+                .setPolicy(settings.setRevision(revision)
+                        .addAllModels(changedModels)
+                        .addAllRevokedDigestIds(RecentRevocations.listIds(revocations)))
+                .addAllRemovedModels(changes.listRemovedNames());
+        List<String> lines = PoolDiff.describeChanges(current, changed);
         HistoryEntry.Builder entry = createHistoryEntry(author, summary);
         lines.stream().limit(MAX_HISTORY_LINES).map(Commands::abbreviateLine).forEach(entry::addChanges);
         if (lines.size() > MAX_HISTORY_LINES) {
             entry.addChanges("... and " + (lines.size() - MAX_HISTORY_LINES) + " more");
         }
         return StateCommand.newBuilder().setPolicyUpdate(update).setHistory(entry);
+    }
+
+    private static Policy.Builder extractSettings(PolicySnapshot policy) {
+        return policy.getPolicy().toBuilder().clearRevision().clearModels().clearRevokedDigestIds();
     }
 
     /** Returns the command that adds the revocations of {@code state} to its policy, or null if that has them all. */

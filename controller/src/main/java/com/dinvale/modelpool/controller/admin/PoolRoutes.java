@@ -6,6 +6,7 @@ import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.S
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.ModelEntry;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.pool.PoolDiff;
 import com.dinvale.modelpool.api.pool.PoolFile;
@@ -16,6 +17,7 @@ import com.dinvale.modelpool.api.proto.UnacknowledgedChange;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.BackupMerge;
+import com.dinvale.modelpool.core.policy.ChangeScope;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.core.policy.ReserveCheck;
@@ -35,7 +37,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and replaces the pool. {@link LeaderEndpoint} has confirmed the leadership before a route runs. */
+/** Reads and changes the pool and single models. {@link LeaderEndpoint} has confirmed the leadership before a route runs. */
 public final class PoolRoutes {
     private static final String CHANGE_QUERY = "?dry_run&prune&reapprove&summary";
 
@@ -50,15 +52,13 @@ public final class PoolRoutes {
     private final Executor executor;
     private final UnconfirmedChanges unconfirmed;
     private final long termStartNanos;
-
-    /** The latest arrival of a request whose pool was accepted. */
-    private long acceptedArrivalNanos;
+    private final ArrivalOrder arrivals;
 
     /** A request that replaces the pool. {@code entry} is null in a dry run. */
     private record Submission(
             AdminRequest request, @Nullable UnacknowledgedChange entry, long arrivalNanos) {}
 
-    /** The reply to a change. */
+    /** The reply to a change. {@code revision} is what the next change of the same scope takes as {@code If-Match}. */
     record ChangeResult(long revision, List<String> changes) {}
 
     record HistoryView(long revision, String time, String author, String summary, List<String> changes) {}
@@ -82,7 +82,7 @@ public final class PoolRoutes {
         this.executor = executor;
         unconfirmed = new UnconfirmedChanges(writer);
         termStartNanos = clock.getAsLong();
-        acceptedArrivalNanos = termStartNanos;
+        arrivals = new ArrivalOrder(termStartNanos);
     }
 
     /** Parses a pool and looks its digest up, so that the first change loads no classes and opens no connection to the store. */
@@ -100,15 +100,19 @@ public final class PoolRoutes {
             long revision = writer.getState().policy().getRevision();
             return writer.awaitAcknowledgement(revision).thenApply(_ -> Map.of("revision", revision));
         });
-        routes.addRoute(
-                "PUT",
-                "/v1/pool" + CHANGE_QUERY,
-                request -> replacePool(request, () -> createChange(request, parsePool(request), null)));
+        routes.addRoute("PUT", "/v1/pool" + CHANGE_QUERY + "&merge", this::putPool);
+        routes.addRoute("GET", "/v1/pool/models/{name}", request -> getModel(request.getParameter("name")));
+        routes.addRoute("PUT", "/v1/pool/models/{name}" + CHANGE_QUERY, this::putModel);
+        routes.addRoute("DELETE", "/v1/pool/models/{name}?dry_run&summary", this::deleteModel);
         routes.addRoute("PUT", "/v1/snapshot" + CHANGE_QUERY, request -> {
             ReplicatedState state = writer.getState();
             return replacePool(request, () -> {
                 Backup backup = Backup.parseTree(request.parseBody());
-                return createChange(request, backup.selectModels(state, request.hasFlag("reapprove")), backup.state());
+                return createChange(
+                        request,
+                        backup.selectModels(state, request.hasFlag("reapprove")),
+                        backup.state(),
+                        new ChangeScope.WholePool());
             });
         });
         routes.addRoute(
@@ -159,73 +163,140 @@ public final class PoolRoutes {
     }
 
     private RolloutView getRollout(String name) {
-        PolicySnapshot policy = writer.getState().policy();
-        ModelPolicy model = policy.findModel(name);
-        if (model == null) {
-            throw new AdminException(404, "the pool has no model '" + name + "'");
-        }
-        return RolloutView.createView(writer.getState(), model);
+        return RolloutView.createView(writer.getState(), requireModel(writer.getState(), name));
     }
 
-    private static List<ModelPolicy> parsePool(AdminRequest request) {
+    private static ModelPolicy requireModel(ReplicatedState state, String name) {
+        ModelPolicy model = state.policy().findModel(name);
+        if (model == null) {
+            throw createAbsenceFailure(name);
+        }
+        return model;
+    }
+
+    private static AdminException createAbsenceFailure(String name) {
+        return new AdminException(404, "the pool has no model '" + name + "'");
+    }
+
+    private CompletableFuture<?> getModel(String name) {
+        return CompletableFuture.completedFuture(ModelEntry.formatTree(requireModel(writer.getState(), name)));
+    }
+
+    private CompletableFuture<?> putPool(AdminRequest request) {
+        if (request.hasFlag("merge") && request.hasFlag("prune")) {
+            throw new InvalidInputException("merge and prune exclude each other, because a merge removes no model");
+        }
+        return replacePool(request, () -> {
+            List<ModelPolicy> models = PoolFile.parseJson(readBody(request)).models();
+            return createChange(
+                    request,
+                    models,
+                    null,
+                    request.hasFlag("merge")
+                            ? new ChangeScope.Merge(
+                                    models.stream().map(ModelPolicy::getName).toList())
+                            : new ChangeScope.WholePool());
+        });
+    }
+
+    private CompletableFuture<?> putModel(AdminRequest request) {
+        String name = request.getParameter("name");
+        return replacePool(
+                request,
+                () -> createChange(
+                        request,
+                        List.of(ModelEntry.parseJson(name, readBody(request))),
+                        null,
+                        new ChangeScope.SingleModel(name)));
+    }
+
+    /** A repeated request also waits for the fence, so that its 404 is as final as a 200. */
+    private CompletableFuture<?> deleteModel(AdminRequest request) {
+        String name = request.getParameter("name");
+        return replacePool(
+                        request,
+                        () -> new PoolChange(
+                                List.of(),
+                                parseIfMatch(request.ifMatch()),
+                                true,
+                                false,
+                                null,
+                                new ChangeScope.SingleModel(name)))
+                .thenApply(reply -> {
+                    if (reply instanceof ChangeResult result && result.changes().isEmpty()) {
+                        throw createAbsenceFailure(name);
+                    }
+                    return reply;
+                });
+    }
+
+    private static byte[] readBody(AdminRequest request) {
         if (request.body().remaining() > PoolFile.MAX_BYTES) {
             throw new AdminException(
                     413,
                     "the pool file has " + request.body().remaining() + " bytes; the limit is " + PoolFile.MAX_BYTES);
         }
-        return PoolFile.parseJson(request.copyBody()).models();
+        return request.copyBody();
     }
 
     private static PoolChange createChange(
-            AdminRequest request, List<ModelPolicy> models, @Nullable ReplicatedState backup) {
+            AdminRequest request, List<ModelPolicy> models, @Nullable ReplicatedState backup, ChangeScope scope) {
         return new PoolChange(
                 models,
                 parseIfMatch(request.ifMatch()),
                 request.hasFlag("prune"),
                 request.hasFlag("reapprove"),
-                backup);
+                backup,
+                scope);
     }
 
     private CompletableFuture<?> replacePool(AdminRequest request, Supplier<PoolChange> parser) {
         if (request.hasFlag("dry_run")) {
-            return parseAndCommit(new Submission(request, null, clock.getAsLong()), parser)
+            return parseAndCommit(new Submission(request, null, clock.getAsLong()), parser, Optional.empty())
                     .thenApply(UnconfirmedChanges.Change::reply);
         }
         return unconfirmed.runChange(
                 request,
                 request.body(),
-                attempt -> attempt.earlier()
-                        .flatMap(earlier -> findLastChange(earlier.getRevision()))
-                        .map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> parseAndCommit(
-                                new Submission(request, attempt.createEntry().build(), clock.getAsLong()), parser)));
+                attempt -> parseAndCommit(
+                        new Submission(request, attempt.createEntry().build(), clock.getAsLong()),
+                        parser,
+                        attempt.earlier()));
     }
 
-    /** Returns the change of {@code revision}, unless a later one has changed the models. */
-    private Optional<UnconfirmedChanges.Change> findLastChange(long revision) {
-        ReplicatedState state = writer.getState();
+    /** Returns the change of {@code revision}, unless a later one has changed a model in the scope of {@code change}. */
+    private static Optional<UnconfirmedChanges.Change> findLastChange(
+            ReplicatedState state, PoolChange change, long revision) {
+        boolean wholePool = change.scope() instanceof ChangeScope.WholePool;
+        boolean superseded = change.scope().listNames().stream()
+                .map(state.policy()::findModel)
+                .anyMatch(model -> model == null ? !change.models().isEmpty() : model.getRevision() > revision);
         return state.message().getHistoryList().reversed().stream()
-                .filter(entry -> entry.getChangesCount() > 0)
+                .filter(entry -> entry.getChangesCount() > 0 && (wholePool || entry.getRevision() <= revision))
                 .findFirst()
-                .filter(entry -> entry.getRevision() == revision)
+                .filter(entry -> entry.getRevision() == revision && !superseded)
                 .map(entry -> new UnconfirmedChanges.Change(
                         state.policy().getRevision(), new ChangeResult(revision, List.copyOf(entry.getChangesList()))));
     }
 
     /** Parses the models off the loop, and looks their new digests up before the change joins the queue of writes. */
     private CompletableFuture<UnconfirmedChanges.Change> parseAndCommit(
-            Submission submission, Supplier<PoolChange> parser) {
+            Submission submission, Supplier<PoolChange> parser, Optional<UnacknowledgedChange> earlier) {
         ReplicatedState state = writer.getState();
-        return CompletableFuture.supplyAsync(
-                        () -> {
-                            PoolChange change = parser.get();
-                            change.checkPreconditions(
-                                    state.policy(), state.message().getRevocationsList());
-                            SchemaCheck.checkMembers(state.policy(), change.models(), memberPoller);
-                            return change;
-                        },
-                        executor)
-                .thenComposeAsync(change -> lookUpAndCommit(submission, change, Set.of()), loop);
+        return CompletableFuture.supplyAsync(parser, executor)
+                .thenComposeAsync(
+                        change -> earlier.flatMap(entry -> findLastChange(state, change, entry.getRevision()))
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> checkAndCommit(submission, change, state)),
+                        executor);
+    }
+
+    private CompletableFuture<UnconfirmedChanges.Change> checkAndCommit(
+            Submission submission, PoolChange change, ReplicatedState state) {
+        change.checkPreconditions(state.policy(), state.message().getRevocationsList());
+        SchemaCheck.checkMembers(state.policy(), change.models(), memberPoller);
+        return CompletableFuture.completedFuture(change)
+                .thenComposeAsync(_ -> lookUpAndCommit(submission, change, Set.of()), loop);
     }
 
     /** Looks up the digests of {@code change} that it approves anew for any model, and {@code requiredDigests}. */
@@ -254,16 +325,16 @@ public final class PoolRoutes {
         return writer.commitChange(request.author(), state -> {
                     PolicySnapshot current = state.policy();
                     change.checkPreconditions(current, state.message().getRevocationsList());
-                    List<ModelPolicy> models = change.resolveModels(
-                            current, lookup.collectArtifacts(change, current.getPolicy(), clock.getAsLong()));
-                    reserveCheck.accept(state, models);
-                    changes.addAll(PoolDiff.describeChanges(current.getPolicy().getModelsList(), models));
+                    PolicySnapshot next =
+                            change.applyModels(current, lookup.collectArtifacts(change, current, clock.getAsLong()));
+                    List<ModelPolicy> models = next.getPolicy().getModelsList();
+                    if (next.compareModels(current).changed().stream().anyMatch(PoolRoutes::hasReserve)) {
+                        reserveCheck.accept(state, models);
+                    }
+                    changes.addAll(PoolDiff.describeChanges(current, next));
                     StateCommand.Builder command = Commands.createPolicyChange(
                             current,
-                            current.getPolicy().toBuilder()
-                                    .clearModels()
-                                    .addAllModels(models)
-                                    .build(),
+                            next,
                             request.author(),
                             request.parameters().getOrDefault("summary", "apply"));
                     if (command != null && change.backup() != null) {
@@ -273,15 +344,15 @@ public final class PoolRoutes {
                         return null;
                     }
                     if (command != null) {
-                        checkNotOvertaken(submission);
+                        arrivals.checkNotOvertaken(change.scope(), submission.arrivalNanos());
                         command.setUnacknowledgedChange(entry);
                     }
-                    acceptedArrivalNanos = Math.max(acceptedArrivalNanos, submission.arrivalNanos());
+                    arrivals.recordAcceptance(change.scope(), submission.arrivalNanos());
                     return command;
                 })
                 .thenApply(state -> new UnconfirmedChanges.Change(
                         state.policy().getRevision(),
-                        new ChangeResult(state.policy().getRevision(), changes)))
+                        new ChangeResult(selectRevision(state.policy(), change.scope()), changes)))
                 .exceptionallyCompose(failure -> switch (Futures.unwrapFailure(failure)) {
                     case ArtifactLookup.IncompleteException incomplete ->
                         lookUpAndCommit(submission, change, incomplete.getRequiredDigests());
@@ -297,15 +368,14 @@ public final class PoolRoutes {
                 });
     }
 
-    /** The caller of a slow request may have given up and sent a later one, which the first must not revert. */
-    private void checkNotOvertaken(Submission submission) {
-        if (acceptedArrivalNanos - submission.arrivalNanos()
-                > ADMIN.maxReordering().toNanos()) {
-            throw new AdminException(
-                    503,
-                    "nothing has changed, because a later request has set the pool while this one was waiting;"
-                            + " repeat it only to replace that pool");
-        }
+    private static boolean hasReserve(ModelPolicy model) {
+        return model.getReserveReplicas() > 0 || model.getReserveSlots() > 0;
+    }
+
+    /** Returns the revision that the next change of the same scope takes as {@code If-Match}. */
+    private static long selectRevision(PolicySnapshot policy, ChangeScope scope) {
+        ModelPolicy model = scope instanceof ChangeScope.SingleModel(String name) ? policy.findModel(name) : null;
+        return model == null ? policy.getRevision() : ModelEntry.getRevision(model);
     }
 
     /** Accepts a revision with or without the quotes of an entity tag. */

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.controller.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
@@ -117,7 +118,7 @@ class ApprovalRaceTest implements StateWriter {
                 new PoolChange(PoolFile.parseJson(formatPool(NEW)).models(), OptionalLong.empty(), false, false);
         ArtifactLookup.Result lookup =
                 new ArtifactLookup.Result(Set.of(NEW), Map.of(NEW, ApprovedArtifact.getDefaultInstance()), 0);
-        Policy policy = state.policy().getPolicy();
+        PolicySnapshot policy = state.policy();
         assertThat(lookup.collectArtifacts(change, policy, TimeUnit.MINUTES.toNanos(4)))
                 .containsKey(NEW);
         assertThatThrownBy(() -> lookup.collectArtifacts(change, policy, TimeUnit.MINUTES.toNanos(6)))

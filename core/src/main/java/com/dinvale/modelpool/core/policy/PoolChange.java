@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.policy;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelPolicyOrBuilder;
@@ -10,34 +11,33 @@ import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.Revocation;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request to replace the pool.
+ * A request to replace the pool, or some of its models.
  *
  * @param models as parsed from a pool file
  * @param expectedRevision from {@code If-Match}
  * @param prune allows models to be dropped
  * @param reapprove allows revoked digests to return
  * @param backup the source of {@code models}, if that is a backup
+ * @param scope the models that {@code models} replaces
  */
 public record PoolChange(
         List<ModelPolicy> models,
         OptionalLong expectedRevision,
         boolean prune,
         boolean reapprove,
-        @Nullable ReplicatedState backup) {
+        @Nullable ReplicatedState backup,
+        ChangeScope scope) {
     /** A real runtime holds the file and its own copy of the weights while it loads, besides this much of its own. */
     private static final long RUNTIME_OVERHEAD_BYTES = 256L << 20;
 
     public PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision, boolean prune, boolean reapprove) {
-        this(models, expectedRevision, prune, reapprove, null);
+        this(models, expectedRevision, prune, reapprove, null, new ChangeScope.WholePool());
     }
 
     /** The pool is not at the expected revision. */
@@ -49,13 +49,12 @@ public record PoolChange(
 
     /** Makes the checks that protect the pool from a stale file. They need neither the store nor the workers. */
     public void checkPreconditions(PolicySnapshot current, List<Revocation> revocations) {
-        if (expectedRevision.isPresent() && expectedRevision.getAsLong() != current.getRevision()) {
-            throw new StaleRevisionException(
-                    "revision is " + expectedRevision.getAsLong() + ", but the pool is at revision "
-                            + current.getRevision() + "; get the pool again and repeat the edit");
-        }
-        if (!prune) {
-            checkDroppedModels(current);
+        expectedRevision.ifPresent(revision -> scope.checkRevision(current, revision));
+        List<String> dropped = scope.listDroppedNames(current, models);
+        if (!prune && !dropped.isEmpty()) {
+            throw new ChangeRefusedException("models lacks " + dropped.size() + " of the pool's models ("
+                    + String.join(", ", dropped.stream().limit(10).toList()) + (dropped.size() > 10 ? ", ..." : "")
+                    + "); dropping a model needs prune");
         }
         if (!reapprove) {
             checkRevocations(current, revocations);
@@ -63,36 +62,39 @@ public record PoolChange(
         }
     }
 
-    private void checkDroppedModels(PolicySnapshot current) {
-        Set<String> dropped = new LinkedHashSet<>();
-        current.getPolicy().getModelsList().forEach(model -> dropped.add(model.getName()));
-        models.forEach(model -> dropped.remove(model.getName()));
-        if (!dropped.isEmpty()) {
-            throw new ChangeRefusedException("models lacks " + dropped.size() + " of the pool's models ("
-                    + String.join(", ", dropped.stream().limit(10).toList()) + (dropped.size() > 10 ? ", ..." : "")
-                    + "); dropping a model needs prune");
-        }
-    }
-
     /** A digest counts as revoked for the models that lost it, and for all models once none approves it. */
     private void checkRevocations(PolicySnapshot current, List<Revocation> revocations) {
-        Map<String, List<Revocation>> revocationsByDigest = new HashMap<>();
-        revocations.forEach(revocation -> revocationsByDigest
-                .computeIfAbsent(revocation.getDigest(), _ -> new ArrayList<>())
-                .add(revocation));
-        Set<String> approved = indexArtifacts(current.getPolicy()).keySet();
+        Map<String, List<String>> approvingNamesByDigest = new HashMap<>();
         for (ModelPolicy model : models) {
             for (String digest : ModelSchema.listDigests(model)) {
-                for (Revocation revocation : revocationsByDigest.getOrDefault(digest, List.of())) {
-                    if (current.findApproval(model.getName(), digest) == null
-                            && (revocation.getModel().equals(model.getName()) || !approved.contains(digest))) {
-                        throw new ChangeRefusedException("models[" + model.getName() + "].approved_digests has "
-                                + digest + ", which revision " + revocation.getRevision() + " revoked for "
-                                + revocation.getModel() + "; approving it again needs reapprove");
-                    }
+                if (current.findApproval(model.getName(), digest) == null) {
+                    approvingNamesByDigest
+                            .computeIfAbsent(digest, _ -> new ArrayList<>())
+                            .add(model.getName());
                 }
             }
         }
+        for (Revocation revocation : approvingNamesByDigest.isEmpty() ? List.<Revocation>of() : revocations) {
+            String digest = revocation.getDigest();
+            for (String name : approvingNamesByDigest.getOrDefault(digest, List.of())) {
+                if (revocation.getModel().equals(name) || current.findArtifact(digest) == null) {
+                    throw new ChangeRefusedException("models[" + name + "].approved_digests has "
+                            + digest + ", which revision " + revocation.getRevision() + " revoked for "
+                            + revocation.getModel() + "; approving it again needs reapprove");
+                }
+            }
+        }
+    }
+
+    /** Returns the policy after this change, at the revision of {@code current}. {@code artifacts} is as for {@link #resolveModels}. */
+    public PolicySnapshot applyModels(PolicySnapshot current, Map<String, ApprovedArtifact> artifacts) {
+        PolicySnapshot next =
+                current.changeModels(resolveModels(current, artifacts), scope.listDroppedNames(current, models));
+        if (next.getPolicy().getModelsCount() > PoolFile.MAX_MODELS) {
+            throw new ChangeRefusedException("the pool would have "
+                    + next.getPolicy().getModelsCount() + " models; the limit is " + PoolFile.MAX_MODELS);
+        }
+        return next;
     }
 
     /** Returns the artifacts that {@code policy} approves, by digest. */
@@ -104,12 +106,11 @@ public record PoolChange(
         return artifacts;
     }
 
-    /** Returns the digests that must be looked up in the store. */
-    public List<String> selectNewDigests(Set<String> knownDigests) {
-        Set<String> seen = new HashSet<>(knownDigests);
+    /** Returns the digests of {@code models}, each once. */
+    public List<String> listDigests() {
         return models.stream()
                 .flatMap(model -> ModelSchema.listDigests(model).stream())
-                .filter(seen::add)
+                .distinct()
                 .toList();
     }
 
@@ -141,6 +142,7 @@ public record PoolChange(
                                 : resolveMemory(model, artifacts.get(model.getCanaryDigest())));
         ModelPolicy before = current.findModel(model.getName());
         if (before != null) {
+            resolved.setRevision(before.getRevision());
             if (before.getMemoryDerived()
                     && model.getMemoryDerived()
                     && before.getActiveDigest().equals(model.getActiveDigest())

@@ -1,15 +1,19 @@
 package com.dinvale.modelpool.core.policy;
 
 import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.ModelChanges;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.RevokedIds;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.Revocation;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,30 +28,45 @@ public final class RecentRevocations {
 
     /** Throws if {@code models} approves a digest again, by the rule of {@link PoolChange} for the complete list. */
     static void checkModels(PolicySnapshot current, List<ModelPolicy> models) {
-        Set<Long> ids = Set.copyOf(current.getPolicy().getRevokedDigestIdsList());
-        Set<String> approved = PoolChange.indexArtifacts(current.getPolicy()).keySet();
+        Map<Long, String> pathsById = new HashMap<>();
         for (ModelPolicy model : models) {
             for (String digest : ModelSchema.listDigests(model)) {
-                if (current.findApproval(model.getName(), digest) == null
-                        && ids.contains(computeId(approved.contains(digest) ? model.getName() : "", digest))) {
-                    throw new ChangeRefusedException("models[" + model.getName() + "].approved_digests has " + digest
-                            + ", which was revoked before a forced restore; approving it again needs reapprove");
+                if (current.findApproval(model.getName(), digest) == null) {
+                    pathsById.putIfAbsent(
+                            computeId(current.findArtifact(digest) == null ? "" : model.getName(), digest),
+                            "models[" + model.getName() + "].approved_digests has " + digest);
                 }
+            }
+        }
+        for (long id :
+                pathsById.isEmpty() ? List.<Long>of() : current.getPolicy().getRevokedDigestIdsList()) {
+            String path = pathsById.get(id);
+            if (path != null) {
+                throw new ChangeRefusedException(
+                        path + ", which was revoked before a forced restore; approving it again needs reapprove");
             }
         }
     }
 
-    /** Returns {@code next} with the approvals of {@code current} that it lacks added to its hashes. */
-    public static Policy recordRevocations(Policy current, PolicySnapshot next) {
-        List<Long> addedIds = current.getModelsList().stream()
+    /** Returns the approvals of {@code current} that {@code next} lacks, as revocations at the revision of {@code next}. */
+    public static List<Revocation> listRevocations(PolicySnapshot current, PolicySnapshot next) {
+        ModelChanges reversed = current.compareModels(next);
+        return reversed.changed().stream()
                 .flatMap(model -> ModelSchema.listDigests(model).stream()
                         .filter(digest -> next.findApproval(model.getName(), digest) == null)
-                        .flatMap(digest -> computeIds(model.getName(), digest)))
+                        .map(digest -> Revocation.newBuilder()
+                                .setModel(model.getName())
+                                .setDigest(digest)
+                                .setRevision(next.getRevision())
+                                .build()))
                 .toList();
-        return next.getPolicy().toBuilder()
-                .clearRevokedDigestIds()
-                .addAllRevokedDigestIds(RevokedIds.appendIds(current, addedIds))
-                .build();
+    }
+
+    /** Returns the hashes that stand for {@code revocations} in a policy. */
+    public static List<Long> listIds(List<Revocation> revocations) {
+        return revocations.stream()
+                .flatMap(revocation -> computeIds(revocation.getModel(), revocation.getDigest()))
+                .toList();
     }
 
     /**
@@ -56,9 +75,7 @@ public final class RecentRevocations {
      */
     public static @Nullable PolicyUpdate createCompletion(ReplicatedState state) {
         Policy policy = state.policy().getPolicy();
-        List<Long> ids = state.message().getRevocationsList().stream()
-                .flatMap(revocation -> computeIds(revocation.getModel(), revocation.getDigest()))
-                .toList();
+        List<Long> ids = listIds(state.message().getRevocationsList());
         return Set.copyOf(policy.getRevokedDigestIdsList()).containsAll(ids)
                 ? null
                 : new PolicySnapshot(policy.toBuilder()

@@ -5,7 +5,6 @@ import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.RevokedIds;
 import com.dinvale.modelpool.api.proto.AdminToken;
-import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
@@ -26,6 +25,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -169,7 +170,7 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Ro
     }
 
     private PolicyUpdate createUpdate(Policy.Builder next) {
-        return new PolicySnapshot(next.build()).createUpdate(policy);
+        return policy.replaceSettings(next).createUpdate(policy);
     }
 
     /**
@@ -199,31 +200,25 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Ro
     }
 
     private void recordPolicy(PolicySnapshot nextPolicy, ControllerState.Builder next) {
-        List<Revocation> added = new ArrayList<>();
-        for (ModelPolicy model : policy.getPolicy().getModelsList()) {
-            for (ApprovedArtifact artifact : model.getApprovedList()) {
-                if (nextPolicy.findApproval(model.getName(), artifact.getDigest()) == null) {
-                    added.add(Revocation.newBuilder()
-                            .setModel(model.getName())
-                            .setDigest(artifact.getDigest())
-                            .setRevision(nextPolicy.getRevision())
-                            .build());
-                }
-            }
+        List<ModelPolicy> changedModels = nextPolicy.compareModels(policy).changed();
+        List<Revocation> added = RecentRevocations.listRevocations(policy, nextPolicy);
+        next.setPolicy(nextPolicy.getPolicy());
+        if (!added.isEmpty() || changedModels.stream().anyMatch(this::approvesDigest)) {
+            Set<String> changedNames =
+                    changedModels.stream().map(ModelPolicy::getName).collect(Collectors.toSet());
+            List<Revocation> revocations = Stream.concat(
+                            message.getRevocationsList().stream()
+                                    .filter(revocation -> !changedNames.contains(revocation.getModel())
+                                            || nextPolicy.findApproval(revocation.getModel(), revocation.getDigest())
+                                                    == null),
+                            added.stream())
+                    .toList();
+            next.clearRevocations().addAllRevocations(selectNewest(revocations, MAX_REVOCATIONS));
         }
-        List<Revocation> revocations = Stream.concat(
-                        message.getRevocationsList().stream()
-                                .filter(revocation ->
-                                        nextPolicy.findApproval(revocation.getModel(), revocation.getDigest()) == null),
-                        added.stream())
-                .toList();
-        next.setPolicy(nextPolicy.getPolicy())
-                .clearRevocations()
-                .addAllRevocations(selectNewest(revocations, MAX_REVOCATIONS));
         // An addition is fenced too, because a stale gateway would answer 401, 404 or 413, on which no client fails
         // over.
         if (!added.isEmpty()
-                || nextPolicy.getPolicy().getModelsList().stream().anyMatch(this::changesValidRequests)
+                || changedModels.stream().anyMatch(this::changesValidRequests)
                 || !nextPolicy
                         .getPolicy()
                         .getClientKeysList()
@@ -238,10 +233,12 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Ro
     /** Returns whether {@code next} is a new model, approves a new digest, or has another limit on requests. */
     private boolean changesValidRequests(ModelPolicy next) {
         ModelPolicy current = policy.findModel(next.getName());
-        return current == null
-                || current.getMaxRequestBytes() != next.getMaxRequestBytes()
-                || next.getApprovedList().stream()
-                        .anyMatch(artifact -> policy.findApproval(next.getName(), artifact.getDigest()) == null);
+        return current == null || current.getMaxRequestBytes() != next.getMaxRequestBytes() || approvesDigest(next);
+    }
+
+    private boolean approvesDigest(ModelPolicy next) {
+        return next.getApprovedList().stream()
+                .anyMatch(artifact -> policy.findApproval(next.getName(), artifact.getDigest()) == null);
     }
 
     private void recordWorkers(WorkerDirectory changes, ControllerState.Builder next) {

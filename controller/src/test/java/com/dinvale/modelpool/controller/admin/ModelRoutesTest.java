@@ -1,0 +1,259 @@
+package com.dinvale.modelpool.controller.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.HistoryEntry;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.core.policy.Author;
+import com.dinvale.modelpool.core.policy.PoolChange.StaleRevisionException;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.policy.ReserveCheck;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Changes of single models and merges, in a pool with the models {@code a} and {@code b} at revision 2. */
+class ModelRoutesTest implements StateWriter {
+    private final RouteTable routes = new RouteTable();
+    private final List<Runnable> delayedLookups = new ArrayList<>();
+    private ReplicatedState state =
+            ReplicatedState.parseState(ReplicatedState.createInitial("cluster", HistoryEntry.getDefaultInstance()));
+    private StateCommand lastPolicyCommand;
+    private boolean confirmed = true;
+    private boolean storeDelayed;
+    private long clockNanos;
+
+    @BeforeEach
+    void createPool() {
+        ArtifactLookup store = new ArtifactLookup(
+                digests -> digests.stream()
+                        .collect(Collectors.toMap(
+                                digest -> digest,
+                                digest -> ApprovedArtifact.newBuilder()
+                                        .setDigest(digest)
+                                        .setSizeBytes(1)
+                                        .build())),
+                lookup -> {
+                    if (storeDelayed) {
+                        delayedLookups.add(lookup);
+                    } else {
+                        lookup.run();
+                    }
+                });
+        new PoolRoutes(
+                        this,
+                        store,
+                        (_, _) -> {
+                            throw new ReserveCheck.CapacityException("no workers");
+                        },
+                        Map::of,
+                        Runnable::run,
+                        () -> clockNanos,
+                        Runnable::run)
+                .registerRoutes(routes);
+        sendRequest("PUT", "/v1/pool", "", formatPool(formatModel("a", 'a', 1), formatModel("b", 'b', 1)));
+    }
+
+    @Test
+    void writersOfDifferentModelsDoNotConflict() {
+        assertThat(sendRequest("PUT", "/v1/pool/models/a", "2", formatModel("a", 'a', 5))
+                        .path("revision")
+                        .asLong())
+                .isEqualTo(3);
+        assertThat(sendRequest("PUT", "/v1/pool/models/b", "2", formatModel("b", 'b', 7))
+                        .path("revision")
+                        .asLong())
+                .isEqualTo(4);
+
+        assertThat(state.policy().getPolicy().getModelsList())
+                .extracting(ModelPolicy::getQuotaRate)
+                .containsExactly(5.0, 7.0);
+        assertThat(lastPolicyCommand.getPolicyUpdate().getPolicy().getModelsList())
+                .extracting(ModelPolicy::getName)
+                .containsExactly("b");
+        assertThat(sendRequest("GET", "/v1/pool/models/a", "", "")
+                        .path("revision")
+                        .asLong())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void writersOfOneModelConflictAlsoThroughTheWholePool() {
+        sendRequest("PUT", "/v1/pool", "", formatPool(formatModel("a", 'a', 5), formatModel("b", 'b', 1)));
+
+        assertStale("PUT", "/v1/pool/models/a", "2", formatModel("a", 'a', 9));
+        assertStale("DELETE", "/v1/pool/models/a", "2", "");
+        assertStale("PUT", "/v1/pool/models/b", "3", formatModel("b", 'b', 9));
+        assertThat(sendRequest("GET", "/v1/pool/models/b", "", "")
+                        .path("revision")
+                        .asLong())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void entryThatWasReadCanBeSentBackWithoutAChange() {
+        sendRequest("PUT", "/v1/pool/models/b", "", formatModel("b", 'b', 7));
+        JsonNode entry = sendRequest("GET", "/v1/pool/models/a", "", "");
+
+        JsonNode reply = sendRequest("PUT", "/v1/pool/models/a", "2", entry.toString());
+
+        assertThat(reply.toString()).isEqualTo("{\"revision\":2,\"changes\":[]}");
+        assertThat(state.policy().getRevision()).isEqualTo(3);
+    }
+
+    @Test
+    void revisionZeroOnlyCreates() {
+        sendRequest("PUT", "/v1/pool/models/c", "0", formatModel("c", 'c', 1).replace("\"name\":\"c\",", ""));
+
+        assertThat(state.policy().findModel("c")).isNotNull();
+        assertStale("PUT", "/v1/pool/models/c", "0", formatModel("c", 'c', 2));
+    }
+
+    @Test
+    void deletionRevokesTheDigestsBehindAFence() {
+        sendRequest("DELETE", "/v1/pool/models/a", "2", "");
+
+        assertThat(state.policy().getPolicy().getModelsList())
+                .extracting(ModelPolicy::getName)
+                .containsExactly("b");
+        assertThat(state.message().getLastRevokingRevision()).isEqualTo(3);
+        assertThatThrownBy(() -> sendRequest("DELETE", "/v1/pool/models/a", "", ""))
+                .hasMessageContaining("no model 'a'");
+        assertThatThrownBy(() -> sendRequest("PUT", "/v1/pool/models/c", "", formatModel("c", 'a', 1)))
+                .hasMessageContaining("needs reapprove");
+        sendRequest("PUT", "/v1/pool/models/a?reapprove", "", formatModel("a", 'a', 1));
+        assertThat(state.message().getRevocationsList()).isEmpty();
+    }
+
+    @Test
+    void mergeKeepsOtherModelsAndConflictsOnlyOverItsOwn() {
+        sendRequest("PUT", "/v1/pool/models/b", "", formatModel("b", 'b', 7));
+
+        sendRequest("PUT", "/v1/pool?merge", "2", formatPool(formatModel("a", 'a', 5), formatModel("c", 'c', 3)));
+
+        assertThat(state.policy().getPolicy().getModelsList())
+                .extracting(ModelPolicy::getQuotaRate)
+                .containsExactly(5.0, 7.0, 3.0);
+        assertStale("PUT", "/v1/pool?merge", "2", formatPool(formatModel("b", 'b', 9)));
+        assertStale("PUT", "/v1/pool?merge", "99", formatPool(formatModel("b", 'b', 9)));
+    }
+
+    @Test
+    void unconfirmedChangesCanBeRepeatedAfterChangesOfOtherModels() {
+        confirmed = false;
+        assertThatThrownBy(() -> sendRequest("PUT", "/v1/pool/models/a", "2", formatModel("a", 'a', 5)))
+                .hasMessageContaining("not confirmed");
+        assertThatThrownBy(() -> sendRequest("DELETE", "/v1/pool/models/b", "2", ""))
+                .hasMessageContaining("not confirmed");
+        confirmed = true;
+        sendRequest("PUT", "/v1/pool/models/c", "", formatModel("c", 'c', 1));
+
+        assertThat(sendRequest("PUT", "/v1/pool/models/a", "2", formatModel("a", 'a', 5))
+                        .path("revision")
+                        .asLong())
+                .isEqualTo(3);
+        assertThat(sendRequest("DELETE", "/v1/pool/models/b", "2", "")
+                        .path("revision")
+                        .asLong())
+                .isEqualTo(4);
+        assertThat(state.policy().getRevision()).isEqualTo(5);
+    }
+
+    @Test
+    void slowRequestIsOvertakenOnlyByOneForTheSameModel() {
+        storeDelayed = true;
+        CompletableFuture<?> sameModel = startRequest("PUT", "/v1/pool/models/a", "", formatModel("a", 'c', 1));
+        CompletableFuture<?> otherModel = startRequest("PUT", "/v1/pool/models/b", "", formatModel("b", 'd', 1));
+        clockNanos += TimeUnit.SECONDS.toNanos(2);
+        sendRequest("PUT", "/v1/pool/models/a", "", formatModel("a", 'a', 5));
+
+        delayedLookups.forEach(Runnable::run);
+
+        assertThatThrownBy(sameModel::join).hasMessageContaining("nothing has changed");
+        assertThat(otherModel).isCompleted();
+        assertThat(state.policy().findModel("a").getQuotaRate()).isEqualTo(5);
+    }
+
+    @Test
+    void badRequestsChangeNothing() {
+        clockNanos += TimeUnit.HOURS.toNanos(1);
+        String reserved = formatModel("a", 'a', 1).replace("\"quota\"", "\"reserve\":{\"slots\":1},\"quota\"");
+
+        assertThatThrownBy(() -> sendRequest("PUT", "/v1/pool/models/a", "", reserved))
+                .hasMessageContaining("no workers");
+        assertThatThrownBy(() -> sendRequest("PUT", "/v1/pool/models/a", "", formatModel("b", 'a', 1)))
+                .hasMessageContaining("name is 'b' in the body, but 'a' in the path");
+        assertThatThrownBy(() -> sendRequest("PUT", "/v1/pool/models/a", "", "[]"))
+                .hasMessageContaining("not a JSON object");
+        assertThatThrownBy(() -> sendRequest("PUT", "/v1/pool?merge&prune", "", formatPool()))
+                .hasMessageContaining("exclude each other");
+        assertThat(state.policy().getRevision()).isEqualTo(2);
+    }
+
+    private void assertStale(String method, String uri, String ifMatch, String body) {
+        assertThatThrownBy(() -> sendRequest(method, uri, ifMatch, body))
+                .hasCauseInstanceOf(StaleRevisionException.class);
+    }
+
+    private static String formatModel(String name, char digestCharacter, int rate) {
+        return "{\"name\":\"%s\",\"approved_digests\":[\"sha256:%s\"],\"quota\":{\"rate\":%d}}"
+                .formatted(name, String.valueOf(digestCharacter).repeat(64), rate);
+    }
+
+    private static String formatPool(String... models) {
+        return "{\"models\":[" + String.join(",", models) + "]}";
+    }
+
+    private JsonNode sendRequest(String method, String uri, String ifMatch, String body) {
+        return JsonMapper.shared()
+                .valueToTree(startRequest(method, uri, ifMatch, body).join());
+    }
+
+    private CompletableFuture<?> startRequest(String method, String uri, String ifMatch, String body) {
+        RouteTable.Match match = routes.findRoute(method, new QueryStringDecoder(uri));
+        return match.handler()
+                .handleRequest(new AdminRequest(Author.ROOT, match.parameters(), ifMatch, UTF_8.encode(body)));
+    }
+
+    @Override
+    public ReplicatedState getState() {
+        return state;
+    }
+
+    @Override
+    public CompletableFuture<ReplicatedState> readState() {
+        return CompletableFuture.completedFuture(state);
+    }
+
+    @Override
+    public CompletableFuture<ReplicatedState> commitChange(
+            Author author, Function<ReplicatedState, StateCommand.Builder> decision) {
+        return readState().thenApply(decision).thenApply(command -> {
+            if (command != null) {
+                lastPolicyCommand = command.hasPolicyUpdate() ? command.build() : lastPolicyCommand;
+                state = state.applyCommand(command.build());
+            }
+            return state;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitAcknowledgement(long revision) {
+        return confirmed
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new AdminException(503, "not confirmed"));
+    }
+}

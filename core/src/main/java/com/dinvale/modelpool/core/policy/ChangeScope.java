@@ -1,0 +1,106 @@
+package com.dinvale.modelpool.core.policy;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.ModelEntry;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.core.policy.PoolChange.StaleRevisionException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Which models a {@link PoolChange} sets, and so with which other changes it conflicts. */
+public sealed interface ChangeScope {
+    /** Throws if a model in this scope has changed since the caller read {@code expectedRevision}. */
+    void checkRevision(PolicySnapshot current, long expectedRevision);
+
+    /** Returns the models of {@code current} that are in this scope, and that {@code models} lacks. */
+    List<String> listDroppedNames(PolicySnapshot current, List<ModelPolicy> models);
+
+    /** Returns the names in this scope; empty if it has every model. */
+    List<String> listNames();
+
+    private static StaleRevisionException createStaleFailure(PolicySnapshot current, long expectedRevision) {
+        return new StaleRevisionException("revision is " + expectedRevision + ", but the pool is at revision "
+                + current.getRevision() + "; get the pool again and repeat the edit");
+    }
+
+    /** Every model. */
+    record WholePool() implements ChangeScope {
+        @Override
+        public void checkRevision(PolicySnapshot current, long expectedRevision) {
+            if (expectedRevision != current.getRevision()) {
+                throw createStaleFailure(current, expectedRevision);
+            }
+        }
+
+        @Override
+        public List<String> listDroppedNames(PolicySnapshot current, List<ModelPolicy> models) {
+            Set<String> retained = new HashSet<>();
+            models.forEach(model -> retained.add(model.getName()));
+            return current.getPolicy().getModelsList().stream()
+                    .map(ModelPolicy::getName)
+                    .filter(name -> !retained.contains(name))
+                    .toList();
+        }
+
+        @Override
+        public List<String> listNames() {
+            return List.of();
+        }
+    }
+
+    /** The models of a file. Its revision is the pool's, and later changes of other models do not matter. */
+    record Merge(List<String> names) implements ChangeScope {
+        @Override
+        public void checkRevision(PolicySnapshot current, long expectedRevision) {
+            if (expectedRevision > current.getRevision()) {
+                throw createStaleFailure(current, expectedRevision);
+            }
+            for (String name : names) {
+                ModelPolicy model = current.findModel(name);
+                // Without a recorded revision, any later change of the pool may have been one of this model.
+                if (model != null
+                        && (model.getRevision() == 0 ? current.getRevision() : model.getRevision())
+                                > expectedRevision) {
+                    throw new StaleRevisionException("revision is " + expectedRevision + ", but models[" + name
+                            + "] may have changed since; get the pool again and repeat the edit");
+                }
+            }
+        }
+
+        @Override
+        public List<String> listDroppedNames(PolicySnapshot current, List<ModelPolicy> models) {
+            return List.of();
+        }
+
+        @Override
+        public List<String> listNames() {
+            return names;
+        }
+    }
+
+    /** One model, which the change sets or removes. Its revision is the model's own, and 0 if there is no such model. */
+    record SingleModel(String name) implements ChangeScope {
+        @Override
+        public void checkRevision(PolicySnapshot current, long expectedRevision) {
+            ModelPolicy model = current.findModel(name);
+            if (expectedRevision != (model == null ? 0 : ModelEntry.getRevision(model))) {
+                throw new StaleRevisionException("revision is " + expectedRevision + ", but "
+                        + (model == null
+                                ? "the pool has no model '" + name + "'"
+                                : "model '" + name + "' is at revision " + ModelEntry.getRevision(model))
+                        + "; get the model again and repeat the edit");
+            }
+        }
+
+        @Override
+        public List<String> listDroppedNames(PolicySnapshot current, List<ModelPolicy> models) {
+            return models.isEmpty() && current.findModel(name) != null ? List.of(name) : List.of();
+        }
+
+        @Override
+        public List<String> listNames() {
+            return List.of(name);
+        }
+    }
+}
