@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,7 +34,10 @@ class AdminCommandsTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path clusterDirectory) {
-        fixture = new ControllerFixture(clusterDirectory, ClusterSpec.createSmall(2, 1, 1));
+        // One test creates a client key, after which the others' requests would need one.
+        fixture = new ControllerFixture(
+                clusterDirectory,
+                ClusterSpec.createSmall(2, 1, 1).withNodeOptions(Map.of("gateway", List.of("--allow-anonymous"))));
         cluster = fixture.cluster;
         oldDigest = cluster.pushModel("old", 1, 0);
     }
