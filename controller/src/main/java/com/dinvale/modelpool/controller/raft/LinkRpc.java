@@ -2,7 +2,6 @@ package com.dinvale.modelpool.controller.raft;
 
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
 
-import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -25,7 +24,6 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
-import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
@@ -40,24 +38,6 @@ final class LinkRpc implements RaftServerRpc {
         this.monitor = monitor;
         this.network = network;
         this.groupId = groupId;
-    }
-
-    /** Passes a received request to {@code server}. Blocks while it writes to its disk. */
-    static ByteString serveRequest(RaftServer server, PeerRequest request) {
-        ByteBuffer body = request.getBody().asReadOnlyByteBuffer();
-        try {
-            return encodeMessage(
-                    switch (request.getKind()) {
-                        case REQUEST_VOTE -> server.requestVote(RequestVoteRequestProto.parseFrom(body));
-                        case APPEND_ENTRIES -> server.appendEntries(AppendEntriesRequestProto.parseFrom(body));
-                        case INSTALL_SNAPSHOT -> server.installSnapshot(InstallSnapshotRequestProto.parseFrom(body));
-                        case START_ELECTION ->
-                            server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body));
-                        default -> throw new OperationFailedException("unknown request kind " + request.getKindValue());
-                    });
-        } catch (IOException e) {
-            throw new OperationFailedException(e.toString(), e);
-        }
     }
 
     @Override
@@ -115,7 +95,7 @@ final class LinkRpc implements RaftServerRpc {
         }
     }
 
-    private static ByteString encodeMessage(MessageLite message) {
+    static ByteString encodeMessage(MessageLite message) {
         return UnsafeByteOperations.unsafeWrap(message.toByteArray());
     }
 

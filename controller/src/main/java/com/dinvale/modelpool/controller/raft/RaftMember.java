@@ -61,7 +61,7 @@ public final class RaftMember implements AutoCloseable {
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callIds = new AtomicLong();
     private final DiskMonitor monitor;
-    private final Object installationLock = new Object();
+    private final RaftRequestServer requestServer;
     private volatile long lastAppendNanos = System.nanoTime();
     /** A term in which the disk has stalled. This member has ended it, and does not resume it. */
     private volatile long abandonedTerm;
@@ -102,6 +102,7 @@ public final class RaftMember implements AutoCloseable {
             server.close();
             throw e;
         }
+        requestServer = new RaftRequestServer(server, division, stateMachine);
         RaftLog log = division.getRaftLog();
         // The thread that applies entries also writes the snapshots.
         monitor.setBacklogs(List.of(
@@ -258,27 +259,7 @@ public final class RaftMember implements AutoCloseable {
         if (request.getKind() == PeerRequest.Kind.APPEND_ENTRIES) {
             lastAppendNanos = System.nanoTime();
         }
-        return request.getKind() == PeerRequest.Kind.INSTALL_SNAPSHOT
-                ? installSnapshot(request)
-                : LinkRpc.serveRequest(server, request);
-    }
-
-    /** Ratis would never load a snapshot that it installs during the load of another. The leader repeats a refused one. */
-    private ByteString installSnapshot(PeerRequest request) {
-        synchronized (installationLock) {
-            if (stateMachine.isReloading()) {
-                throw new OperationFailedException("the previous snapshot is still being loaded");
-            }
-            try {
-                return LinkRpc.serveRequest(server, request);
-            } catch (RuntimeException e) {
-                if (stateMachine.isReloading()) {
-                    // The state machine is paused, and only a restart is certain to resume it.
-                    stateMachine.notifyLogFailed(e, null);
-                }
-                throw e;
-            }
-        }
+        return requestServer.serveRequest(request.getKind(), request.getBody());
     }
 
     /** Completes with the log index once {@code command} is applied here. After a failure, the outcome is unknown. */
@@ -362,17 +343,18 @@ public final class RaftMember implements AutoCloseable {
     }
 
     /** Starts an election, as in a leadership transfer from {@code leaderId}. Has no effect if a newer term has begun. */
-    void startElection(String leaderId) throws IOException {
+    void startElection(String leaderId) {
         TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
         if (lastEntry != null) {
-            server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+            StartLeaderElectionRequestProto request = StartLeaderElectionRequestProto.newBuilder()
                     .setServerRequest(RaftRpcRequestProto.newBuilder()
                             .setRequestorId(RaftPeerId.valueOf(leaderId).toByteString())
                             .setReplyId(server.getId().toByteString())
                             .setRaftGroupId(RaftGroupIdProto.newBuilder()
                                     .setId(division.getMemberId().getGroupId().toByteString())))
                     .setLeaderLastEntry(lastEntry.toProto())
-                    .build());
+                    .build();
+            requestServer.serveRequest(PeerRequest.Kind.START_ELECTION, LinkRpc.encodeMessage(request));
         }
     }
 
