@@ -1,3 +1,4 @@
+import java.util.BitSet;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
@@ -233,7 +234,7 @@ public final class SyntheticNodes {
                 }
 
                 @Override
-                public Execution execute(int slotIndex, String input, Completion<String> completion) {
+                public Execution execute(BitSet slotIndexes, List<String> inputs, Completion<String> completion) {
                     throw new UnsupportedOperationException("a synthetic worker has no dispatch link");
                 }
 

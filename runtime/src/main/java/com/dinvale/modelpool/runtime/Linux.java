@@ -35,6 +35,9 @@ public final class Linux {
     /** The low bits of the id of a thread's CPU clock, whose other bits are the complement of the thread id. */
     private static final int THREAD_CPU_CLOCK = 6;
 
+    private static final int RUSAGE_THREAD = 1;
+    private static final int RUSAGE_WORDS = 18;
+    private static final int RUSAGE_NVCSW_INDEX = 16;
     private static final int O_CLOEXEC = 0x80000;
     private static final int F_SETLEASE = 1024;
     private static final int F_RDLCK = 0;
@@ -46,6 +49,7 @@ public final class Linux {
     private static final int CPU_MASK_WORDS = 64;
 
     private static final MemorySegment CLOCK_GETTIME = findFunction("clock_gettime");
+    private static final MemorySegment GETRUSAGE = findFunction("getrusage");
     private static final MemorySegment KILL = findFunction("kill");
     private static final MemorySegment SCHED_GETAFFINITY = findFunction("sched_getaffinity");
     private static final MemorySegment SCHED_SETAFFINITY = findFunction("sched_setaffinity");
@@ -64,6 +68,15 @@ public final class Linux {
             MemorySegment timespec = arena.allocate(JAVA_LONG, 2);
             callFunction(CLOCK_GETTIME, (~threadId << 3) | THREAD_CPU_CLOCK, timespec.address(), 0);
             return timespec.get(JAVA_LONG, 0) * 1_000_000_000 + timespec.get(JAVA_LONG, Long.BYTES);
+        }
+    }
+
+    /** Returns how often the calling thread has blocked. */
+    static long getVoluntarySwitchCount() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment usage = arena.allocate(JAVA_LONG, RUSAGE_WORDS);
+            callFunction(GETRUSAGE, RUSAGE_THREAD, usage.address(), 0);
+            return usage.getAtIndex(JAVA_LONG, RUSAGE_NVCSW_INDEX);
         }
     }
 

@@ -37,7 +37,7 @@ final class ModelChannel implements AutoCloseable {
                 .putLong(launchId)
                 .putInt(threadIndex)
                 .putInt(threadId);
-        sendReply(0);
+        sendReply();
     }
 
     /** Throws {@link EOFException} when the worker has closed the connection, and {@link OutOfMemoryError} after it has skipped a frame for which there is no memory. */
@@ -105,7 +105,7 @@ final class ModelChannel implements AutoCloseable {
         reply = frameBytes <= BUFFER_BYTES
                 ? output.clear().order(ByteOrder.BIG_ENDIAN)
                 : allocateLargeFrame(frameBytes);
-        return reply.putInt(bodyBytes).put(kind).putLong(0);
+        return reply.putInt(bodyBytes).put(kind).putLong(0).putLong(0);
     }
 
     /** Replaces the frame that {@link #sendReply} sends. */
@@ -128,9 +128,14 @@ final class ModelChannel implements AutoCloseable {
         TensorBatch.encodeTensors(outputs, startFrame(ModelProtocol.RESULT, bodyBytes));
     }
 
-    void sendReply(long cpuNanos) throws IOException {
+    void sendReply() throws IOException {
+        sendReply(0, 0);
+    }
+
+    void sendReply(long cpuNanos, long blockedNanos) throws IOException {
         reply.order(ByteOrder.BIG_ENDIAN)
                 .putLong(ModelProtocol.PREFIX_BYTES, cpuNanos)
+                .putLong(ModelProtocol.PREFIX_BYTES + Long.BYTES, blockedNanos)
                 .flip();
         while (reply.hasRemaining()) {
             socket.write(reply);

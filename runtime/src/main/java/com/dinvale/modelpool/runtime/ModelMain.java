@@ -89,7 +89,7 @@ public final class ModelMain {
             costs.putLong(findControl(body).getCostNanos(body.getLong()));
         }
         channel.setReply(ModelProtocol.PROBE, costs.array());
-        channel.sendReply(0);
+        channel.sendReply();
     }
 
     private void serveLoad(ModelChannel channel, ByteBuffer body) throws IOException {
@@ -98,7 +98,7 @@ public final class ModelMain {
         } catch (IOException | RuntimeException | LinkageError | OutOfMemoryError e) {
             setErrorReply(channel, e);
         }
-        channel.sendReply(0);
+        channel.sendReply();
     }
 
     @SuppressWarnings("CatchAndPrintStackTrace") // Standard error is the worker's log.
@@ -107,9 +107,10 @@ public final class ModelMain {
             int threadId = ThreadIds.getCurrent();
             RequestControl control = new RequestControl(threadId);
             controlsByThreadId.put(threadId, control);
-            try (ModelChannel channel = new ModelChannel(launchId, threadIndex, threadId)) {
+            try (ModelChannel channel = new ModelChannel(launchId, threadIndex, threadId);
+                    RequestMeter meter = new RequestMeter(threadId)) {
                 for (long number = 1; ; number++) {
-                    serveRequest(channel, control, number);
+                    serveRequest(channel, control, meter, number);
                 }
             }
         } catch (IOException expected) {
@@ -120,14 +121,17 @@ public final class ModelMain {
         }
     }
 
-    private void serveRequest(ModelChannel channel, RequestControl control, long number) throws IOException {
+    private void serveRequest(ModelChannel channel, RequestControl control, RequestMeter meter, long number)
+            throws IOException {
         try {
             ByteBuffer batch = channel.readFrame().body();
+            meter.startRequest(Objects.requireNonNull(model, "model").getSuspension());
             runRequest(Objects.requireNonNull(model, "model"), batch, control, number, channel::setResultReply);
         } catch (RuntimeException | LinkageError | OutOfMemoryError e) {
             setErrorReply(channel, e);
         }
-        channel.sendReply(control.getCostNanos(number));
+        meter.finishRequest(control, number);
+        channel.sendReply(meter.getCpuNanos(), meter.getBlockedNanos());
     }
 
     private static void setErrorReply(ModelChannel channel, Throwable error) {

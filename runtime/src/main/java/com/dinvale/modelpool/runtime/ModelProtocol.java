@@ -5,14 +5,15 @@ package com.dinvale.modelpool.runtime;
  * request thread to the worker's Unix socket, so that a request goes straight to the thread that runs it.
  *
  * <p>A frame is a 4-byte big-endian body length, a kind byte and the body. In a frame from the process, the body follows
- * the 8-byte CPU time of the request that it answers, or 0. Numbers are big-endian, and text is UTF-8.
+ * the 8-byte CPU time and the 8-byte blocked time of the request that it answers, or zeros.
+ * Numbers are big-endian, and text is UTF-8.
  */
 public final class ModelProtocol {
     /** Name of the worker's socket in the working directory of its model processes. */
     public static final String SOCKET_NAME = "models.sock";
 
     public static final int PREFIX_BYTES = 5;
-    public static final int REPLY_PREFIX_BYTES = PREFIX_BYTES + Long.BYTES;
+    public static final int REPLY_PREFIX_BYTES = PREFIX_BYTES + 2 * Long.BYTES;
     public static final int MAX_BODY_BYTES = 76 << 20;
 
     /** What a runtime may add to the model's memory: heap, compiled code and thread stacks, or an interpreter. */

@@ -15,9 +15,11 @@ import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import com.dinvale.modelpool.core.slots.Payloads;
+import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import java.util.*;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -241,7 +243,8 @@ final class WorkerNode extends Node {
             }
 
             @Override
-            public Execution execute(int slotIndex, String input, Completion<String> completion) {
+            public Execution execute(BitSet slotIndexes, List<String> inputs, Completion<String> completion) {
+                String input = inputs.getFirst();
                 if (core.getPolicy().findApproval(model, digest) == null) {
                     throw new ViolationException(
                             "P5", id + " executes " + digest + ", which its policy does not approve");
@@ -249,14 +252,15 @@ final class WorkerNode extends Node {
                 boolean busy = modelProcesses.stream()
                         .filter(other -> !other.stopped)
                         .flatMap(other -> other.executions.stream())
-                        .anyMatch(execution -> execution.getSlotIndex() == slotIndex);
+                        .anyMatch(execution -> execution.occupiesAny(slotIndexes));
                 boolean reserved = modelProcesses.stream()
-                        .anyMatch(other ->
-                                !other.stopped && !other.model.equals(model) && other.exclusiveSlots.get(slotIndex));
+                        .anyMatch(other -> !other.stopped
+                                && !other.model.equals(model)
+                                && other.exclusiveSlots.intersects(slotIndexes));
                 if (reserved || busy) {
                     throw new ViolationException(
                             "P6",
-                            id + " executes " + model + " on slot " + slotIndex + ", which is "
+                            id + " executes " + model + " on slot " + slotIndexes + ", which is "
                                     + (reserved ? "reserved" : "busy"));
                 }
                 Fault fault = defect == Defect.REJECTING
@@ -277,13 +281,17 @@ final class WorkerNode extends Node {
                 long serviceNanos = fault == Fault.SLOW || fault == Fault.STALL ? 3 * SERVICE_NANOS : SERVICE_NANOS;
                 TimedExecution execution = new TimedExecution(
                         process,
-                        slotIndex,
+                        slotIndexes,
                         input.equals(ClientCall.ENDLESS_INPUT) ? 100 * World.SECOND : serviceNanos,
-                        () -> {
+                        time -> {
                             executions.removeIf(TimedExecution::hasEnded);
                             if (!stopped) {
                                 completion.complete(
-                                        status, "", status == Completed.Status.OK ? digest + " " + input : null);
+                                        List.of(
+                                                status == Completed.Status.OK
+                                                        ? RequestOutcome.ofResult(digest + " " + input)
+                                                        : RequestOutcome.ofError(status, "")),
+                                        time);
                             }
                         });
                 executions.add(execution);

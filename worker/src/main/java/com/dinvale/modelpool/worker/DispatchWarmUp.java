@@ -3,7 +3,6 @@ package com.dinvale.modelpool.worker;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Cancel;
-import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
@@ -14,11 +13,14 @@ import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
+import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.core.slots.SlotScheduler;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.BitSet;
+import java.util.List;
 
 /** Runs attempts through a throwaway dispatch endpoint, so that a worker's first request loads and links no class. */
 final class DispatchWarmUp implements ReplicaExecutor<ByteBuf> {
@@ -72,8 +74,13 @@ final class DispatchWarmUp implements ReplicaExecutor<ByteBuf> {
     }
 
     @Override
-    public Execution execute(int slotIndex, ByteBuf input, Completion<ByteBuf> completion) {
-        return new TimedExecution(clock, slotIndex, 1, () -> completion.complete(Completed.Status.OK, "", input));
+    public Execution execute(BitSet slotIndexes, List<ByteBuf> inputs, Completion<ByteBuf> completion) {
+        return new TimedExecution(
+                clock,
+                slotIndexes,
+                1,
+                time -> completion.complete(
+                        inputs.stream().map(RequestOutcome::ofResult).toList(), time));
     }
 
     @Override

@@ -13,6 +13,7 @@ import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.runtime.Linux;
+import com.dinvale.modelpool.runtime.ProcessTree;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -111,6 +112,32 @@ class ModelProcessTest {
         // The kernel reports user and system time in ticks of 10 ms each.
         assertThat(process.info().totalCpuDuration().orElseThrow().minus(before).toMillis())
                 .isGreaterThanOrEqualTo(180);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"burn", "wait"})
+    void serviceTimeWithoutTheWaitForACpuIsTheModelsOwnCost(String compute) throws Exception {
+        worker.loadModel(worker.createModel("model", "{\"compute_ms\": 200, \"compute\": \"" + compute + "\"}"));
+        runRequest("model", INPUT);
+        BitSet cpus = new BitSet();
+        cpus.set(Linux.getAffinity().length() - 1);
+
+        Completed completed;
+        try (CpuStarvation _ = new CpuStarvation()) {
+            var reply = worker.sendRequest("model", INPUT);
+            while (!reply.isDone()) {
+                // The worker may bind the thread too.
+                ProcessTree.listThreads(worker.listProcesses().getFirst().pid())
+                        .forEach(threadId -> Linux.setAffinity(threadId, cpus));
+                Thread.sleep(5);
+            }
+            completed = reply.join().message().getCompleted();
+        }
+
+        assertThat(completed.getServiceNanos() - completed.getCpuWaitNanos()).isBetween(199_000_000L, 230_000_000L);
+        if (compute.equals("burn")) {
+            assertThat(completed.getCpuWaitNanos()).isGreaterThan(50_000_000);
+        }
     }
 
     @Test

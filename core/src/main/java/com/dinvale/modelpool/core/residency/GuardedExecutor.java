@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.residency;
 
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +26,25 @@ final class GuardedExecutor<P> implements ReplicaExecutor<P> {
     }
 
     @Override
-    public Execution execute(int slotIndex, P input, Completion<P> completion) {
+    public Execution execute(BitSet slotIndexes, List<P> inputs, Completion<P> completion) {
         GuardedExecution guarded = new GuardedExecution();
-        runGuarded(() -> guarded.execution = delegate.execute(slotIndex, input, completion));
+        runGuarded(() -> guarded.execution = delegate.execute(slotIndexes, inputs, completion));
         return guarded;
+    }
+
+    @Override
+    public int getSlotsPerBatch() {
+        return delegate.getSlotsPerBatch();
+    }
+
+    @Override
+    public int getMaxBatchSize() {
+        return delegate.getMaxBatchSize();
+    }
+
+    @Override
+    public boolean canJoin(P first, P other) {
+        return delegate.canJoin(first, other);
     }
 
     @Override
@@ -52,7 +68,7 @@ final class GuardedExecutor<P> implements ReplicaExecutor<P> {
     }
 
     private final class GuardedExecution implements Execution {
-        /** Null if the request could not start. */
+        /** Null if the batch could not start. */
         private @Nullable Execution execution;
 
         private void controlExecution(Consumer<Execution> action) {
@@ -68,8 +84,8 @@ final class GuardedExecutor<P> implements ReplicaExecutor<P> {
         }
 
         @Override
-        public void resume(int slotIndex) {
-            controlExecution(started -> started.resume(slotIndex));
+        public void resume(BitSet slotIndexes) {
+            controlExecution(started -> started.resume(slotIndexes));
         }
 
         @Override
@@ -78,13 +94,8 @@ final class GuardedExecutor<P> implements ReplicaExecutor<P> {
         }
 
         @Override
-        public boolean areOutputsTooLarge() {
-            return execution != null && execution.areOutputsTooLarge();
-        }
-
-        @Override
-        public long getCpuNanos() {
-            return execution == null ? 0 : execution.getCpuNanos();
+        public long getProgressNanos() {
+            return execution == null ? 0 : execution.getProgressNanos();
         }
     }
 }

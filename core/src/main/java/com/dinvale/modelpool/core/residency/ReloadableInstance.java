@@ -95,13 +95,28 @@ final class ReloadableInstance<P> implements Instance<P> {
     }
 
     @Override
-    public Execution execute(int slotIndex, P input, Completion<P> completion) {
+    public Execution execute(BitSet slotIndexes, List<P> inputs, Completion<P> completion) {
         HostedProcess process = active;
         process.pendingCount++;
-        return process.instance.execute(slotIndex, input, (status, errorMessage, output) -> {
-            completion.complete(status, errorMessage, output);
+        return process.instance.execute(slotIndexes, inputs, (outcomes, time) -> {
+            completion.complete(outcomes, time);
             process.finishRequest();
         });
+    }
+
+    @Override
+    public int getSlotsPerBatch() {
+        return active.instance.getSlotsPerBatch();
+    }
+
+    @Override
+    public int getMaxBatchSize() {
+        return active.instance.getMaxBatchSize();
+    }
+
+    @Override
+    public boolean canJoin(P first, P other) {
+        return active.instance.canJoin(first, other);
     }
 
     @Override

@@ -233,15 +233,17 @@ public final class DispatchEndpoint<P> {
         }
 
         private void sendProbeReply(Probe probe, long messageChannelId, boolean healthy) {
-            ProbeReply.Builder reply =
-                    ProbeReply.newBuilder().setProbeId(probe.getProbeId()).setHealthy(healthy);
+            ProbeReply.Builder reply = ProbeReply.newBuilder()
+                    .setProbeId(probe.getProbeId())
+                    .setHealthy(healthy)
+                    .setPadding(probe.getPadding());
             SessionAttempt attempt =
                     probe.getAttemptId() == 0 ? null : findAttempt(messageChannelId, probe.getAttemptId());
             if (attempt != null) {
                 reply.setProgress(Progress.newBuilder()
                         .setRunNanos(attempt.getRunNanos(scheduler.getNanos()))
-                        .setCpuNanos(attempt.getCpuNanos())
-                        .setWaiting(attempt.getState() != Attempt.State.RUNNING));
+                        .setCpuNanos(attempt.getProgressNanos())
+                        .setWaiting(!attempt.isRunning()));
             }
             sendMessage(WorkerMessage.newBuilder().setProbeReply(reply), null);
         }
@@ -292,7 +294,7 @@ public final class DispatchEndpoint<P> {
             @Override
             void refuse(Refused.Cause cause, long freeInNanos) {
                 attempts.remove(dispatch.getAttemptId());
-                if (getState() == State.QUEUED) {
+                if (batch == null) {
                     payloads.release(input);
                 }
                 sendRefusal(
@@ -307,13 +309,14 @@ public final class DispatchEndpoint<P> {
             }
 
             @Override
-            void complete(Completed.Status status, String errorMessage, @Nullable P result) {
+            void complete(RequestOutcome<P> outcome, ExecutionTime time) {
                 sendCompleted(
                         Completed.newBuilder()
-                                .setStatus(status)
-                                .setErrorMessage(errorMessage)
-                                .setOutputsTooLarge(areOutputsTooLarge()),
-                        result);
+                                .setStatus(outcome.status())
+                                .setErrorMessage(outcome.errorMessage())
+                                .setOutputsTooLarge(outcome.outputsTooLarge())
+                                .setCpuWaitNanos(time.cpuWaitNanos()),
+                        outcome.output());
             }
 
             @Override
@@ -339,8 +342,9 @@ public final class DispatchEndpoint<P> {
                     return;
                 }
                 long serviceNanos = getRunNanos(scheduler.getNanos());
-                long preemptedNanos = getSuspendedNanos();
-                long queueNanos = getStartNanos() - arrivalNanos + preemptedNanos;
+                Batch<P> ended = Objects.requireNonNull(batch);
+                long preemptedNanos = ended.getSuspendedNanos();
+                long queueNanos = ended.startNanos - arrivalNanos + preemptedNanos;
                 getCounter(completionCounts, completed.getStatus()).incrementAndGet();
                 totalServiceNanos += serviceNanos;
                 totalQueueNanos += queueNanos;
@@ -351,7 +355,7 @@ public final class DispatchEndpoint<P> {
                                         .setServiceNanos(serviceNanos)
                                         .setQueueNanos(queueNanos)
                                         .setPreemptedNanos(preemptedNanos)
-                                        .setCpuNanos(getCpuNanos())
+                                        .setCpuNanos(getProgressNanos())
                                         .setBacklog(slots.getEstimator().countBacklog(replica))
                                         .setFreeInNanos(slots.getEstimator().estimateWaitNanos(replica, true))),
                         result);

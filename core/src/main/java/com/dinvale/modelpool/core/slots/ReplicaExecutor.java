@@ -1,16 +1,33 @@
 package com.dinvale.modelpool.core.slots;
 
-import com.dinvale.modelpool.api.proto.Completed;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
-/** Runs requests in one replica's model process. Callbacks never run during the call that takes or causes them. */
+/**
+ * Runs one replica's requests. The unit of execution is a batch of requests on a set of slots: it starts, is suspended,
+ * resumes and completes as a whole (journal/executor-interface.md). Callbacks never run during the call that takes or
+ * causes them. Neither side modifies a {@link BitSet} or a list that it has passed to the other.
+ */
 public interface ReplicaExecutor<P> {
     /**
-     * Takes ownership of {@code input}. A slot runs one request at a time, and a replica has at most as many unfinished
-     * requests, suspended ones included, as the worker has slots.
+     * Takes ownership of {@code inputs}, which are at most {@link #getMaxBatchSize}. A slot runs one batch at a time, and
+     * a replica has at most as many unfinished batches, suspended ones included, as the worker has slots.
      */
-    Execution execute(int slotIndex, P input, Completion<P> completion);
+    Execution execute(BitSet slotIndexes, List<P> inputs, Completion<P> completion);
+
+    /** Returns how many slots a batch needs. It gets fewer only if the replica may not use that many. */
+    default int getSlotsPerBatch() {
+        return 1;
+    }
+
+    default int getMaxBatchSize() {
+        return 1;
+    }
+
+    /** Returns whether {@code other} may be in the batch that begins with {@code first}. Takes ownership of neither. */
+    default boolean canJoin(P first, P other) {
+        return true;
+    }
 
     /** Runs {@code onReply} after a round trip through the model process, and never if the process does not answer. */
     void probe(Runnable onReply);
@@ -26,29 +43,27 @@ public interface ReplicaExecutor<P> {
     /** Names the slots on which such work may run, after every change of an occupant. */
     default void setIdleSlots(BitSet slotIndexes) {}
 
-    /** A request between its start and its completion. */
+    /** A batch between its start and its completion. */
     interface Execution {
-        /** Takes the slot from the request, which keeps its work. It may still complete. */
+        /** Takes all slots from the batch, which keeps its work. It may still complete. */
         void suspend();
 
-        /** Continues a suspended request, not necessarily on its previous slot. */
-        void resume(int slotIndex);
+        /** Continues a suspended batch, not necessarily on its previous slots. */
+        void resume(BitSet slotIndexes);
 
-        /** Stops the request. Its completion, with any status, tells that it no longer needs a slot. */
+        /** No request of the batch is needed any longer. The completion tells that it no longer needs its slots. */
         void cancel();
 
-        /** Returns the CPU time that the request had received at the last probe, or in all once it has completed. */
-        long getCpuNanos();
-
-        /** Whether the request has completed with {@code INVALID_INPUT} because its outputs exceed their limit. */
-        default boolean areOutputsTooLarge() {
-            return false;
-        }
+        /**
+         * Returns the CPU time that the batch had received at the last probe, or in all once it has completed. For a
+         * model that delegates its work or only waits, it is the time for which that has gone on.
+         */
+        long getProgressNanos();
     }
 
-    /** Receives the result of a request, at most once. */
+    /** Receives the end of a batch, at most once. */
     interface Completion<P> {
-        /** Takes ownership of {@code output}, which is present only with status {@code OK}. */
-        void complete(Completed.Status status, String errorMessage, @Nullable P output);
+        /** {@code outcomes} has one element for each input, in the same order. Takes ownership of their outputs. */
+        void complete(List<RequestOutcome<P>> outcomes, ExecutionTime time);
     }
 }

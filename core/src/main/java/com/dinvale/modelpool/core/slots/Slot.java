@@ -4,16 +4,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution slot of a worker. It is exclusive if it has an owner, and otherwise shared. */
 final class Slot<P> {
-    /** A running attempt and its replica. */
-    record Occupant<P>(SlotReplica<P> replica, Attempt<P> attempt) {}
-
     final int index;
 
     @Nullable
     SlotReplica<P> owner;
 
     @Nullable
-    Occupant<P> occupant;
+    Batch<P> occupant;
 
     /** The worker has no shared slot, so another version of the owner's model may use this one while it is idle. */
     boolean lendable;
@@ -32,6 +29,6 @@ final class Slot<P> {
     }
 
     long getFreeInNanos(long nowNanos) {
-        return occupant == null ? 0 : occupant.replica().estimateRemainingNanos(occupant.attempt(), nowNanos);
+        return occupant == null ? 0 : occupant.replica.estimateRemainingNanos(occupant, nowNanos);
     }
 }

@@ -1,11 +1,12 @@
 package com.dinvale.modelpool.core.slots;
 
 import com.dinvale.modelpool.api.Scheduler;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which replica gets a shared slot, and which running attempt gives one up. Replicas rank by their {@link
+ * Decides which replica gets a shared slot, and which running batch gives one up. Replicas rank by their {@link
  * SlotUsage.Claim}, then by priority, then by their recent slot time.
  */
 final class SlotOrder<P> {
@@ -13,12 +14,12 @@ final class SlotOrder<P> {
 
     private final Scheduler scheduler;
     private final SlotLimits limits;
-    private final List<Slot<P>> slots;
+    private final SlotTable<P> table;
 
-    SlotOrder(Scheduler scheduler, SlotLimits limits, List<Slot<P>> slots) {
+    SlotOrder(Scheduler scheduler, SlotLimits limits, SlotTable<P> table) {
         this.scheduler = scheduler;
         this.limits = limits;
-        this.slots = slots;
+        this.table = table;
     }
 
     /** Returns whether {@code first} gets an idle shared slot before {@code second}. */
@@ -50,39 +51,53 @@ final class SlotOrder<P> {
         };
     }
 
-    /** Returns whether an attempt of {@code replica} could start on {@code slot}, which it may use, at once. */
+    /** Returns whether a batch of {@code replica} could take {@code slot}, which it may use, at once. */
     boolean isAvailable(Slot<P> slot, SlotReplica<P> replica) {
-        Slot.Occupant<P> occupant = slot.occupant;
+        Batch<P> occupant = slot.occupant;
         if (occupant == null) {
             return true;
         }
-        return occupant.replica() != replica
+        return occupant.replica != replica
                 && (slot.owner == replica
                         || (slot.owner == null
-                                && precedesBy(replica, occupant.replica(), limits.quantumNanos())
-                                && (getPriorityRank(replica) < getPriorityRank(occupant.replica())
+                                && precedesBy(replica, occupant.replica, limits.quantumNanos())
+                                && (getPriorityRank(replica) < getPriorityRank(occupant.replica)
+                                        // Short batches never end together, so they would starve one on several slots.
+                                        || replica.executor.getSlotsPerBatch() > 1
                                         || !isAboutToFinish(occupant))));
     }
 
-    /** Preempting a short request would multiply its latency, and spare the other less than a quantum. */
-    private boolean isAboutToFinish(Slot.Occupant<P> occupant) {
-        return Math.max(occupant.replica().getServiceNanos(), occupant.attempt().getRunNanos(scheduler.getNanos()))
+    /** Preempting a short batch would multiply its latency, and spare the other less than a quantum. */
+    private boolean isAboutToFinish(Batch<P> occupant) {
+        return Math.max(occupant.replica.getServiceNanos(), occupant.getRunNanos(scheduler.getNanos()))
                 < limits.quantumNanos();
     }
 
-    /** Returns the best available slot: one of the replica's own, an idle one, or that of the lowest-ranked attempt. */
+    /**
+     * Returns the best available slots for one batch, or null if there are too few: the replica's own, then idle ones,
+     * then those of the lowest-ranked batches.
+     */
     @Nullable
-    Slot<P> findAvailableSlot(SlotReplica<P> replica, boolean includeShared) {
-        Slot<P> selected = null;
-        for (int index = 0; index < slots.size(); index++) {
-            Slot<P> slot = slots.get(index);
-            if (slot.isUsableBy(replica, includeShared)
-                    && isAvailable(slot, replica)
-                    && (selected == null || isPreferable(slot, selected))) {
-                selected = slot;
+    BitSet findAvailableSlots(SlotReplica<P> replica, boolean includeShared) {
+        List<Slot<P>> slots = table.getSlots();
+        BitSet slotIndexes = new BitSet();
+        for (int count = table.countSlotsPerBatch(replica, includeShared); count > 0; count--) {
+            Slot<P> selected = null;
+            for (int index = 0; index < slots.size(); index++) {
+                Slot<P> slot = slots.get(index);
+                if (!slotIndexes.get(index)
+                        && slot.isUsableBy(replica, includeShared)
+                        && isAvailable(slot, replica)
+                        && (selected == null || isPreferable(slot, selected))) {
+                    selected = slot;
+                }
             }
+            if (selected == null) {
+                return null;
+            }
+            slotIndexes.set(selected.index);
         }
-        return selected;
+        return slotIndexes;
     }
 
     private boolean isPreferable(Slot<P> slot, Slot<P> other) {
@@ -92,8 +107,8 @@ final class SlotOrder<P> {
         if (slot.occupant == null || other.occupant == null) {
             return other.occupant != null;
         }
-        return slot.occupant.replica() == other.occupant.replica()
-                ? slot.occupant.attempt().arrivalNanos - other.occupant.attempt().arrivalNanos > 0
-                : precedes(other.occupant.replica(), slot.occupant.replica());
+        return slot.occupant.replica == other.occupant.replica
+                ? slot.occupant.getArrivalNanos() - other.occupant.getArrivalNanos() > 0
+                : precedes(other.occupant.replica, slot.occupant.replica);
     }
 }

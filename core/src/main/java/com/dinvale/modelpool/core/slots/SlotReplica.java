@@ -20,8 +20,8 @@ public final class SlotReplica<P> {
     final GatewayQueues gatewayQueues = new GatewayQueues();
     final ArrayDeque<Attempt<P>> queue = new ArrayDeque<>(4);
 
-    /** The running and the suspended attempts, oldest first. */
-    final List<Attempt<P>> started = new ArrayList<>(2);
+    /** The running and the suspended batches, oldest first. */
+    final List<Batch<P>> batches = new ArrayList<>(2);
 
     final BitSet exclusiveSlots = new BitSet();
     Priority priority;
@@ -29,6 +29,7 @@ public final class SlotReplica<P> {
     boolean draining;
 
     private long serviceNanos;
+    private double meanBatchSize = 1;
     private int sampleCount;
 
     SlotReplica(
@@ -46,6 +47,7 @@ public final class SlotReplica<P> {
         this.usage = usage;
     }
 
+    /** Returns the mean time for which a batch holds its slots. */
     public long getServiceNanos() {
         return serviceNanos;
     }
@@ -63,26 +65,43 @@ public final class SlotReplica<P> {
         serviceNanos = nanos;
     }
 
-    void recordServiceTime(long nanos) {
+    void recordServiceTime(long nanos, int batchSize) {
         // One pause of the worker must not look like a slow model.
         long sampleNanos = sampleCount == 0 ? nanos : Math.min(nanos, 4 * serviceNanos + 1_000_000);
         sampleCount = Math.min(sampleCount + 1, SERVICE_SAMPLE_WINDOW);
         serviceNanos += (sampleNanos - serviceNanos) / sampleCount;
+        meanBatchSize += (batchSize - meanBatchSize) / sampleCount;
     }
 
-    /** An overdue attempt is expected to take as long again as it is overdue. */
-    long estimateRemainingNanos(Attempt<P> attempt, long nowNanos) {
-        return attempt.isCancelled() ? 1 : Math.max(1, Math.abs(serviceNanos - attempt.getRunNanos(nowNanos)));
+    /** Assumes the worst for a batch above the mean size: that joining requests gains nothing. */
+    long estimateServiceNanos(int batchSize) {
+        return (long) ((double) serviceNanos * Math.max(1, batchSize / meanBatchSize));
     }
 
-    /** Returns the attempt that gets the replica's next slot. Suspended ones go first, which bounds their number. */
+    /** Returns the sum, over all slots, of the time that {@code attemptCount} queued attempts are expected to take. */
+    long estimateSlotNanos(int attemptCount) {
+        return (long) ((double) serviceNanos * executor.getSlotsPerBatch() * attemptCount / meanBatchSize);
+    }
+
+    /** An overdue batch is expected to take as long again as it is overdue. */
+    long estimateRemainingNanos(Batch<P> batch, long nowNanos) {
+        return batch.isCancelled() ? 1 : Math.max(1, Math.abs(serviceNanos - batch.getRunNanos(nowNanos)));
+    }
+
+    /** Returns the oldest suspended batch. It goes before the queue, which bounds the number of such batches. */
     @Nullable
-    Attempt<P> findNextAttempt(boolean sharedSlot) {
-        for (int index = 0; index < started.size(); index++) {
-            if (started.get(index).getState() == Attempt.State.SUSPENDED) {
-                return started.get(index);
+    Batch<P> findSuspendedBatch() {
+        for (int index = 0; index < batches.size(); index++) {
+            if (!batches.get(index).isRunning()) {
+                return batches.get(index);
             }
         }
+        return null;
+    }
+
+    /** Returns the queued attempt that begins the next batch, on a set of slots that may include a shared one. */
+    @Nullable
+    Attempt<P> findQueuedAttempt(boolean sharedSlot) {
         if (!queue.isEmpty()) {
             for (Attempt<P> attempt : queue) {
                 if (!sharedSlot || attempt.acceptsSharedSlot()) {
@@ -93,32 +112,44 @@ public final class SlotReplica<P> {
         return null;
     }
 
+    boolean isWaitingForSlot(boolean sharedSlot) {
+        return findSuspendedBatch() != null || findQueuedAttempt(sharedSlot) != null;
+    }
+
     boolean isWaitingForSharedSlot() {
-        return findNextAttempt(true) != null;
+        return isWaitingForSlot(true);
     }
 
     /** Returns the number of queued and suspended attempts. */
     int countWaiting() {
         int waitingCount = queue.size();
-        for (int index = 0; index < started.size(); index++) {
-            waitingCount += started.get(index).getState() == Attempt.State.SUSPENDED ? 1 : 0;
+        for (int index = 0; index < batches.size(); index++) {
+            Batch<P> batch = batches.get(index);
+            waitingCount += batch.isRunning() ? 0 : batch.attempts.size();
         }
         return waitingCount;
     }
 
-    /** Returns the slot time that the suspended attempts are expected to need. */
+    /** Returns the slot time that the suspended batches are expected to need. */
     long estimateSuspendedNanos(long nowNanos) {
         long totalNanos = 0;
-        for (int index = 0; index < started.size(); index++) {
-            Attempt<P> attempt = started.get(index);
-            totalNanos += attempt.getState() == Attempt.State.SUSPENDED ? estimateRemainingNanos(attempt, nowNanos) : 0;
+        for (int index = 0; index < batches.size(); index++) {
+            Batch<P> batch = batches.get(index);
+            totalNanos += batch.isRunning() ? 0 : estimateRemainingNanos(batch, nowNanos);
         }
-        return totalNanos;
+        return totalNanos * executor.getSlotsPerBatch();
+    }
+
+    /** Returns the queued attempts, and those of the batches. */
+    List<Attempt<P>> listAttempts() {
+        List<Attempt<P>> attempts = new ArrayList<>(queue);
+        batches.forEach(batch -> attempts.addAll(batch.attempts));
+        return attempts;
     }
 
     /** Returns whether a gateway still awaits the reply to any attempt. */
     boolean hasPendingAttempts() {
-        return !queue.isEmpty() || started.stream().anyMatch(attempt -> !attempt.isCancelled());
+        return !queue.isEmpty() || batches.stream().anyMatch(batch -> !batch.isCancelled());
     }
 
     /** Distinguishes the replica from another of the same digest. */

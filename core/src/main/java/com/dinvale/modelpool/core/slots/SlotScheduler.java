@@ -11,13 +11,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns a worker's execution slots to attempts. An exclusive slot starts only its owner's attempts. The shared ones
- * go to the replicas in their {@link SlotOrder}: an attempt that is outranked is suspended, and resumes on the next slot
- * that its replica gets.
+ * Assigns a worker's execution slots to batches of attempts. An exclusive slot starts only its owner's batches. The
+ * shared ones go to the replicas in their {@link SlotOrder}: a batch that is outranked is suspended, and resumes on the
+ * next slots that its replica gets. A batch consists of what is queued when it starts, so no attempt waits for others.
  */
 public final class SlotScheduler<P> {
     private static final double SHARE_TOLERANCE = 1e-6;
@@ -42,7 +41,7 @@ public final class SlotScheduler<P> {
         this.scheduler = scheduler;
         table = new SlotTable<>(scheduler, slotCount);
         slots = table.getSlots();
-        order = new SlotOrder<>(scheduler, limits, slots);
+        order = new SlotOrder<>(scheduler, limits, table);
         estimator = new WaitEstimator<>(scheduler, limits, table, order, replicas);
         expiryTimer = new CoalescingTimer(scheduler, this::stopExpiredAttempts);
         quantumTimer = new CoalescingTimer(scheduler, this::assignSlots);
@@ -85,7 +84,7 @@ public final class SlotScheduler<P> {
         return addedSlots <= getUnreservedSlots() + SHARE_TOLERANCE;
     }
 
-    /** Sets a reserve that {@link #canReserve} has allowed. A claimed slot's attempt runs until the owner needs it. */
+    /** Sets a reserve that {@link #canReserve} has allowed. A claimed slot's batch runs until the owner needs it. */
     public void setReserve(SlotReplica<P> replica, int exclusiveSlotCount, double reservedShare) {
         chargeSlotTime();
         replica.usage.setShare(reservedShare);
@@ -115,7 +114,7 @@ public final class SlotScheduler<P> {
 
     /** Refuses the replica's attempts, and stops those that have started. */
     public void refuseAttempts(SlotReplica<P> replica, Refused.Cause cause) {
-        listAttempts(replica).forEach(attempt -> stopAttempt(replica, attempt, cause));
+        replica.listAttempts().forEach(attempt -> stopAttempt(replica, attempt, cause));
     }
 
     /** Removes a replica whose process is being stopped. Its started attempts fail with {@code errorMessage}. */
@@ -123,17 +122,14 @@ public final class SlotScheduler<P> {
         drainReplica(replica);
         replica.draining = false;
         replicas.remove(replica);
-        for (Attempt<P> attempt : listAttempts(replica)) {
-            if (attempt.getState() == Attempt.State.QUEUED) {
-                stopAttempt(replica, attempt, Refused.Cause.NOT_READY);
-            } else {
-                endAttempt(replica, attempt);
-                attempt.failWithProcess(errorMessage);
-            }
+        List.copyOf(replica.queue).forEach(attempt -> stopAttempt(replica, attempt, Refused.Cause.NOT_READY));
+        for (Batch<P> batch : List.copyOf(replica.batches)) {
+            endBatch(batch);
+            batch.attempts.forEach(attempt -> attempt.failWithProcess(errorMessage));
         }
     }
 
-    /** Must follow every batch of changes to replicas or reserves. Starts what can start, and reports drained replicas. */
+    /** Must follow every series of changes to replicas or reserves. Starts what can start, and reports drained replicas. */
     public void applyChanges() {
         for (SlotReplica<P> replica : replicas) {
             if (table.countUsableSlots(replica) == 0) {
@@ -146,8 +142,8 @@ public final class SlotScheduler<P> {
 
     /** Every slot is exclusive to other replicas, so the gateways should try another worker. */
     private void refuseWaiting(SlotReplica<P> replica) {
-        listAttempts(replica).stream()
-                .filter(attempt -> attempt.getState() != Attempt.State.RUNNING)
+        replica.listAttempts().stream()
+                .filter(attempt -> !attempt.isRunning())
                 .forEach(attempt -> stopAttempt(replica, attempt, Refused.Cause.BUSY));
     }
 
@@ -158,10 +154,6 @@ public final class SlotScheduler<P> {
             // Removing the replica frees the slots of its cancelled attempts.
             assignSlots();
         }
-    }
-
-    private List<Attempt<P>> listAttempts(SlotReplica<P> replica) {
-        return Stream.concat(replica.queue.stream(), replica.started.stream()).toList();
     }
 
     @Nullable
@@ -189,17 +181,17 @@ public final class SlotScheduler<P> {
         }
         // Waiting attempts whose rank has risen since the last event go first.
         assignSlots();
-        Slot<P> slot = order.findAvailableSlot(replica, attempt.acceptsSharedSlot());
+        BitSet available = order.findAvailableSlots(replica, attempt.acceptsSharedSlot());
         if (attempt.dispatch.getMaxWaitNanos() < 0
-                && slot != null
-                && slot.occupant != null
+                && available != null
+                && available.stream().anyMatch(index -> slots.get(index).occupant != null)
                 && replica.usage.getClaim() != SlotUsage.Claim.BORROWED) {
             // The two may have to take turns, for which the attempt has no time.
-            slot = null;
+            available = null;
         }
         // A slot can have become available since then, by the clock alone. It belongs to the waiting attempts too.
-        if (slot != null && replica.findNextAttempt(slot.owner == null) == null) {
-            occupySlot(slot, replica, attempt);
+        if (available != null && !replica.isWaitingForSlot(hasSharedSlot(available))) {
+            startBatch(replica, List.of(attempt), available);
             attempt.onAccepted(0);
         } else if (table.countUsableSlots(replica) == 0) {
             attempt.refuse(Refused.Cause.BUSY, limits.maxQueueNanos());
@@ -224,13 +216,12 @@ public final class SlotScheduler<P> {
 
     private boolean hasQueueCapacity(SlotReplica<P> replica, Attempt<P> attempt, long waitNanos) {
         int length = replica.queue.size();
-        int usableSlotCount = table.countUsableSlots(replica);
+        int concurrency = table.countConcurrentAttempts(replica);
         // A replica's first attempt is exempt from the byte limit, so that one model cannot take another's queue.
         return length == 0
                 || (queueBytes + attempt.inputBytes <= limits.maxQueueBytes()
-                        && length < limits.maxQueuePerSlot() * usableSlotCount
-                        && (length < limits.minQueuePerSlot() * usableSlotCount
-                                || waitNanos <= limits.maxQueueNanos()));
+                        && length < limits.maxQueuePerSlot() * concurrency
+                        && (length < limits.minQueuePerSlot() * concurrency || waitNanos <= limits.maxQueueNanos()));
     }
 
     private void dequeueAttempt(SlotReplica<P> replica, Attempt<P> attempt) {
@@ -244,24 +235,24 @@ public final class SlotScheduler<P> {
     }
 
     private void stopAttempt(SlotReplica<P> replica, Attempt<P> attempt, Refused.Cause cause) {
-        if (attempt.getState() == Attempt.State.ENDED || attempt.isCancelled()) {
+        Batch<P> batch = attempt.batch;
+        if (attempt.stopped || (batch != null && batch.hasEnded())) {
             return;
         }
-        if (attempt.getState() == Attempt.State.QUEUED) {
+        attempt.stopped = true;
+        if (batch == null) {
             chargeSlotTime();
             dequeueAttempt(replica, attempt);
-            attempt.refuse(cause, 0);
-            attempt.end(scheduler.getNanos());
         } else {
-            attempt.cancel();
-            attempt.refuse(cause, 0);
+            batch.cancelIfUnneeded();
         }
+        attempt.refuse(cause, 0);
     }
 
     private void stopExpiredAttempts() {
         long nowNanos = scheduler.getNanos();
         for (SlotReplica<P> replica : List.copyOf(replicas)) {
-            for (Attempt<P> attempt : listAttempts(replica)) {
+            for (Attempt<P> attempt : replica.listAttempts()) {
                 if (attempt.isExpired(nowNanos)) {
                     stopAttempt(replica, attempt, Refused.Cause.EXPIRED);
                 } else {
@@ -308,10 +299,10 @@ public final class SlotScheduler<P> {
         }
     }
 
-    /** Gives every waiting attempt the slot that it is entitled to. Ranks do not change meanwhile, so this ends. */
+    /** Gives every waiting attempt the slots that it is entitled to. Ranks do not change meanwhile, so this ends. */
     private void assignSlots() {
         chargeSlotTime();
-        while (assignNextSlot()) {}
+        while (assignNextBatch()) {}
         boolean contended = false;
         for (int index = 0; index < replicas.size(); index++) {
             SlotReplica<P> replica = replicas.get(index);
@@ -333,87 +324,135 @@ public final class SlotScheduler<P> {
         return indexes;
     }
 
-    /** Serves the highest-ranked replica that has a waiting attempt and an available slot. Returns false if none has. */
-    private boolean assignNextSlot() {
-        SlotReplica<P> replica = null;
-        Slot<P> slot = null;
-        for (int index = 0; index < replicas.size(); index++) {
-            SlotReplica<P> candidate = replicas.get(index);
-            if (candidate.countWaiting() > 0 && (replica == null || order.precedes(candidate, replica))) {
-                Slot<P> available = order.findAvailableSlot(candidate, candidate.isWaitingForSharedSlot());
-                if (available != null) {
-                    replica = candidate;
-                    slot = available;
-                }
-            }
-        }
-        if (replica == null || slot == null) {
-            return false;
-        }
-        Attempt<P> attempt = Objects.requireNonNull(replica.findNextAttempt(slot.owner == null));
-        if (attempt.getState() == Attempt.State.QUEUED) {
-            dequeueAttempt(replica, attempt);
-            boolean expired = attempt.isExpired(scheduler.getNanos());
-            if (expired || attempt.isOutputBackedUp()) {
-                attempt.refuse(expired ? Refused.Cause.EXPIRED : Refused.Cause.BUSY, 0);
-                attempt.end(scheduler.getNanos());
+    private boolean hasSharedSlot(BitSet slotIndexes) {
+        for (int index = slotIndexes.nextSetBit(0); index >= 0; index = slotIndexes.nextSetBit(index + 1)) {
+            if (slots.get(index).owner == null) {
                 return true;
             }
         }
-        occupySlot(slot, replica, attempt);
+        return false;
+    }
+
+    /** Serves the highest-ranked replica that has a waiting attempt and available slots. Returns false if none has. */
+    private boolean assignNextBatch() {
+        SlotReplica<P> replica = null;
+        BitSet slotIndexes = null;
+        for (int index = 0; index < replicas.size(); index++) {
+            SlotReplica<P> candidate = replicas.get(index);
+            if (candidate.countWaiting() > 0 && (replica == null || order.precedes(candidate, replica))) {
+                BitSet available = order.findAvailableSlots(candidate, candidate.isWaitingForSharedSlot());
+                if (available != null) {
+                    replica = candidate;
+                    slotIndexes = available;
+                }
+            }
+        }
+        if (replica == null || slotIndexes == null) {
+            return false;
+        }
+        Batch<P> suspended = replica.findSuspendedBatch();
+        if (suspended != null) {
+            preemptOccupants(slotIndexes);
+            occupySlots(suspended, slotIndexes);
+            suspended.resume(slotIndexes, scheduler.getNanos());
+            return true;
+        }
+        boolean sharedSlot = hasSharedSlot(slotIndexes);
+        Attempt<P> first = Objects.requireNonNull(replica.findQueuedAttempt(sharedSlot));
+        boolean expired = first.isExpired(scheduler.getNanos());
+        if (expired || first.isOutputBackedUp()) {
+            stopAttempt(replica, first, expired ? Refused.Cause.EXPIRED : Refused.Cause.BUSY);
+        } else {
+            startBatch(replica, dequeueBatch(replica, first, sharedSlot), slotIndexes);
+        }
         return true;
     }
 
-    private void occupySlot(Slot<P> slot, SlotReplica<P> replica, Attempt<P> attempt) {
+    /** Takes {@code first}, and the queued attempts that can join it without making any of them miss its deadline. */
+    private List<Attempt<P>> dequeueBatch(SlotReplica<P> replica, Attempt<P> first, boolean sharedSlot) {
+        dequeueAttempt(replica, first);
+        int maxSize = replica.executor.getMaxBatchSize();
+        if (maxSize == 1) {
+            return List.of(first);
+        }
         long nowNanos = scheduler.getNanos();
-        Slot.Occupant<P> preempted = slot.occupant;
-        if (preempted != null) {
-            preemptionCount++;
-            preempted.attempt().suspend(nowNanos);
-            if (table.countUsableSlots(preempted.replica()) == 0) {
-                refuseWaiting(preempted.replica());
+        long remainingNanos = first.stopNanos - nowNanos;
+        List<Attempt<P>> attempts = new ArrayList<>(List.of(first));
+        for (Attempt<P> other : List.copyOf(replica.queue)) {
+            long joinedNanos = Math.min(remainingNanos, other.stopNanos - nowNanos);
+            if (attempts.size() < maxSize
+                    && replica.estimateServiceNanos(attempts.size() + 1) <= joinedNanos
+                    && (!sharedSlot || other.acceptsSharedSlot())
+                    && !other.isExpired(nowNanos)
+                    && !other.isOutputBackedUp()
+                    && replica.executor.canJoin(first.input, other.input)) {
+                dequeueAttempt(replica, other);
+                attempts.add(other);
+                remainingNanos = joinedNanos;
             }
         }
-        slot.occupant = new Slot.Occupant<>(replica, attempt);
-        if (attempt.getState() == Attempt.State.SUSPENDED) {
-            attempt.resume(slot.index, nowNanos);
-            return;
-        }
-        replica.started.add(attempt);
-        attempt.start(
-                replica.executor.execute(
-                        slot.index,
-                        attempt.input,
-                        (status, errorMessage, output) ->
-                                finishAttempt(replica, attempt, status, errorMessage, output)),
-                nowNanos);
-        expiryTimer.scheduleBy(attempt.getExpiryNanos());
+        return attempts;
     }
 
-    private void finishAttempt(
-            SlotReplica<P> replica,
-            Attempt<P> attempt,
-            Completed.Status status,
-            String errorMessage,
-            @Nullable P output) {
-        // An attempt that removeReplica has failed has ended already.
-        if (attempt.getState() != Attempt.State.ENDED) {
-            endAttempt(replica, attempt);
-            long runNanos = attempt.getRunNanos(scheduler.getNanos());
-            // A stopped attempt would have taken longer still, so it can only raise the estimate.
-            if (attempt.isCancelled() ? runNanos > replica.getServiceNanos() : status == Completed.Status.OK) {
-                replica.recordServiceTime(runNanos);
+    private void startBatch(SlotReplica<P> replica, List<Attempt<P>> attempts, BitSet slotIndexes) {
+        preemptOccupants(slotIndexes);
+        Batch<P> batch = new Batch<>(replica, attempts, slotIndexes, scheduler.getNanos(), this::finishBatch);
+        occupySlots(batch, slotIndexes);
+        replica.batches.add(batch);
+        attempts.forEach(attempt -> expiryTimer.scheduleBy(attempt.getExpiryNanos()));
+    }
+
+    private void preemptOccupants(BitSet slotIndexes) {
+        for (int index = slotIndexes.nextSetBit(0); index >= 0; index = slotIndexes.nextSetBit(index + 1)) {
+            Batch<P> preempted = slots.get(index).occupant;
+            if (preempted != null) {
+                preemptionCount++;
+                table.vacateSlotsOf(preempted);
+                preempted.suspend(scheduler.getNanos());
+                if (table.countUsableSlots(preempted.replica) == 0) {
+                    refuseWaiting(preempted.replica);
+                }
+            }
+        }
+    }
+
+    private void occupySlots(Batch<P> batch, BitSet slotIndexes) {
+        for (int index = slotIndexes.nextSetBit(0); index >= 0; index = slotIndexes.nextSetBit(index + 1)) {
+            slots.get(index).occupant = batch;
+        }
+    }
+
+    private void finishBatch(Batch<P> batch, List<RequestOutcome<P>> outcomes, ExecutionTime time) {
+        SlotReplica<P> replica = batch.replica;
+        // A batch that removeReplica has failed has ended already.
+        if (!batch.hasEnded()) {
+            endBatch(batch);
+            long runNanos = batch.getRunNanos(scheduler.getNanos());
+            // A stopped batch would have taken longer still, so it can only raise the estimate.
+            if (batch.isCancelled() ? runNanos > replica.getServiceNanos() : hasResult(outcomes)) {
+                replica.recordServiceTime(runNanos, batch.attempts.size());
             }
             assignSlots();
         }
-        attempt.complete(status, errorMessage, output);
+        for (int index = 0; index < batch.attempts.size(); index++) {
+            batch.attempts.get(index).complete(outcomes.get(index), time);
+        }
         checkDrained(replica);
     }
 
-    private void endAttempt(SlotReplica<P> replica, Attempt<P> attempt) {
+    private boolean hasResult(List<RequestOutcome<P>> outcomes) {
+        for (int index = 0; index < outcomes.size(); index++) {
+            if (outcomes.get(index).status() == Completed.Status.OK) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void endBatch(Batch<P> batch) {
         chargeSlotTime();
-        attempt.end(scheduler.getNanos());
-        replica.started.remove(attempt);
-        table.vacateSlotOf(attempt);
+        batch.end(scheduler.getNanos());
+        batch.replica.batches.remove(batch);
+        table.vacateSlotsOf(batch);
     }
 }

@@ -35,21 +35,34 @@ final class SlotTable<P> {
                         .count();
     }
 
-    /** Returns how many slots that are not its own run attempts of {@code replica}. */
+    /** Returns how many slots that are not its own run batches of {@code replica}. */
     int countSharedSlotsOf(SlotReplica<P> replica) {
         int slotCount = 0;
         for (int index = 0; index < slots.size(); index++) {
             Slot<P> slot = slots.get(index);
-            slotCount += slot.occupant != null && slot.occupant.replica() == replica && slot.owner != replica ? 1 : 0;
+            slotCount += slot.occupant != null && slot.occupant.replica == replica && slot.owner != replica ? 1 : 0;
         }
         return slotCount;
     }
 
-    /** Has no effect unless {@code attempt} is running. */
-    void vacateSlotOf(Attempt<P> attempt) {
+    /** Returns how many slots a batch of {@code replica} gets. */
+    int countSlotsPerBatch(SlotReplica<P> replica, boolean includeShared) {
+        int slotCount = replica.executor.getSlotsPerBatch();
+        return slotCount == 1
+                ? 1
+                : Math.clamp(includeShared ? countUsableSlots(replica) : replica.getExclusiveSlotCount(), 1, slotCount);
+    }
+
+    /** Returns how many attempts of {@code replica} can run at once. */
+    int countConcurrentAttempts(SlotReplica<P> replica) {
+        return countUsableSlots(replica) / countSlotsPerBatch(replica, true) * replica.executor.getMaxBatchSize();
+    }
+
+    /** Has no effect unless {@code batch} is running. */
+    void vacateSlotsOf(Batch<P> batch) {
         for (int index = 0; index < slots.size(); index++) {
             Slot<P> slot = slots.get(index);
-            if (slot.occupant != null && slot.occupant.attempt().equals(attempt)) {
+            if (batch.equals(slot.occupant)) {
                 slot.occupant = null;
             }
         }

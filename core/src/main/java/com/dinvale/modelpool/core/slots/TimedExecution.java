@@ -1,30 +1,36 @@
 package com.dinvale.modelpool.core.slots;
 
 import com.dinvale.modelpool.api.Scheduler;
+import java.util.BitSet;
+import java.util.function.Consumer;
 
-/** A request that needs a fixed slot time and no process, for simulations and warm-ups. */
+/** A batch that needs a fixed slot time and no process, for simulations and warm-ups. */
 public final class TimedExecution implements ReplicaExecutor.Execution {
     private final Scheduler scheduler;
-    private final Runnable onEnd;
+    private final Consumer<ExecutionTime> onEnd;
     private long serviceNanos;
     private long receivedNanos;
     private long resumeNanos;
-    private int slotIndex;
+    private BitSet slotIndexes;
     private Scheduler.Timer timer;
 
-    /** {@code onEnd} runs once the request has held a slot for {@code serviceNanos}, or has been cancelled. */
-    public TimedExecution(Scheduler scheduler, int slotIndex, long serviceNanos, Runnable onEnd) {
+    /** {@code onEnd} runs once the batch has held its slots for {@code serviceNanos}, or has been cancelled. */
+    public TimedExecution(Scheduler scheduler, BitSet slotIndexes, long serviceNanos, Consumer<ExecutionTime> onEnd) {
         this.scheduler = scheduler;
-        this.slotIndex = slotIndex;
+        this.slotIndexes = slotIndexes;
         this.serviceNanos = serviceNanos;
         this.onEnd = onEnd;
         resumeNanos = scheduler.getNanos();
         timer = scheduler.schedule(serviceNanos, this::end);
     }
 
-    /** Returns the slot that the request occupies, or -1 if it is suspended or has ended. */
-    public int getSlotIndex() {
-        return slotIndex;
+    /** Returns whether the batch occupies any of {@code otherIndexes}. It occupies none if it is suspended or has ended. */
+    public boolean occupiesAny(BitSet otherIndexes) {
+        return slotIndexes.intersects(otherIndexes);
+    }
+
+    public boolean isRunning() {
+        return !slotIndexes.isEmpty();
     }
 
     public boolean hasEnded() {
@@ -33,17 +39,17 @@ public final class TimedExecution implements ReplicaExecutor.Execution {
 
     @Override
     public void suspend() {
-        receivedNanos = getCpuNanos();
-        slotIndex = -1;
+        receivedNanos = getProgressNanos();
+        slotIndexes = new BitSet();
         if (receivedNanos < serviceNanos) {
             timer.cancel();
         }
     }
 
     @Override
-    public void resume(int nextSlotIndex) {
+    public void resume(BitSet nextIndexes) {
         if (receivedNanos < serviceNanos) {
-            slotIndex = nextSlotIndex;
+            slotIndexes = nextIndexes;
             resumeNanos = scheduler.getNanos();
             timer = scheduler.schedule(serviceNanos - receivedNanos, this::end);
         }
@@ -59,13 +65,13 @@ public final class TimedExecution implements ReplicaExecutor.Execution {
     }
 
     @Override
-    public long getCpuNanos() {
-        return Math.min(serviceNanos, receivedNanos + (slotIndex < 0 ? 0 : scheduler.getNanos() - resumeNanos));
+    public long getProgressNanos() {
+        return Math.min(serviceNanos, receivedNanos + (slotIndexes.isEmpty() ? 0 : scheduler.getNanos() - resumeNanos));
     }
 
     private void end() {
         receivedNanos = serviceNanos;
-        slotIndex = -1;
-        onEnd.run();
+        slotIndexes = new BitSet();
+        onEnd.accept(new ExecutionTime(serviceNanos, 0, 0));
     }
 }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.slots;
 
 import com.dinvale.modelpool.api.Scheduler;
+import java.util.Arrays;
 import java.util.List;
 
 /** Tells what a replica's next attempt would wait for. An attempt that it would preempt does not count. */
@@ -10,6 +11,9 @@ final class WaitEstimator<P> {
     private final SlotTable<P> table;
     private final SlotOrder<P> order;
     private final List<SlotReplica<P>> replicas;
+
+    /** Scratch space: when each usable slot is expected to be free. */
+    private final long[] freeInNanosBySlot;
 
     /** {@code replicas} is the scheduler's live list. */
     WaitEstimator(
@@ -23,9 +27,10 @@ final class WaitEstimator<P> {
         this.table = table;
         this.order = order;
         this.replicas = replicas;
+        freeInNanosBySlot = new long[table.getSlots().size()];
     }
 
-    /** Returns how long the replica's next attempt is expected to wait for a slot; 0 if one is available. */
+    /** Returns how long the replica's next attempt is expected to wait for its slots; 0 if they are available. */
     long estimateWaitNanos(SlotReplica<P> replica, boolean includeShared) {
         long nowNanos = scheduler.getNanos();
         long precedingNanos = replica.estimateSuspendedNanos(nowNanos);
@@ -35,31 +40,34 @@ final class WaitEstimator<P> {
             if (precedingCount > 0) {
                 int suspendedCount = other.countWaiting() - other.queue.size();
                 precedingNanos += other.estimateSuspendedNanos(nowNanos)
-                        + Math.max(0, precedingCount - suspendedCount) * other.getServiceNanos();
+                        + other.estimateSlotNanos(Math.max(0, precedingCount - suspendedCount));
             }
         }
-        long firstNanos = Long.MAX_VALUE;
-        long secondNanos = Long.MAX_VALUE;
+        int usableCount = 0;
         List<Slot<P>> slots = table.getSlots();
         for (int index = 0; index < slots.size(); index++) {
             Slot<P> slot = slots.get(index);
             if (slot.isUsableBy(replica, includeShared)) {
-                long freeInNanos = order.isAvailable(slot, replica)
+                freeInNanosBySlot[usableCount++] = order.isAvailable(slot, replica)
                         ? 0
                         : slot.getFreeInNanos(nowNanos)
                                 + (slot.owner == null ? precedingNanos / table.getSharedCount() : 0);
-                secondNanos = Math.min(secondNanos, Math.max(firstNanos, freeInNanos));
-                firstNanos = Math.min(firstNanos, freeInNanos);
             }
         }
-        firstNanos = Math.min(firstNanos, limits.maxQueueNanos() + replica.getServiceNanos());
-        int queuedCount = replica.queue.size();
-        if (queuedCount == 0 || firstNanos == 0) {
+        Arrays.sort(freeInNanosBySlot, 0, usableCount);
+        int width = table.countSlotsPerBatch(replica, includeShared);
+        long firstNanos = Math.min(
+                usableCount < width ? Long.MAX_VALUE : freeInNanosBySlot[width - 1],
+                limits.maxQueueNanos() + replica.getServiceNanos());
+        int batchSize = replica.executor.getMaxBatchSize();
+        if (replica.queue.size() < batchSize || firstNanos == 0) {
             return firstNanos;
         }
-        // The head of the queue takes the first slot; the next attempt gets the second, or the first again.
+        // The head of the queue takes the first slots; the next batch gets the second set, or the first again.
+        long secondNanos = usableCount < 2 * width ? Long.MAX_VALUE : freeInNanosBySlot[2 * width - 1];
         return Math.min(secondNanos, firstNanos + replica.getServiceNanos())
-                + (queuedCount - 1) * replica.getServiceNanos() / Math.max(1, table.countUsableSlots(replica));
+                + replica.estimateSlotNanos(replica.queue.size() - batchSize)
+                        / Math.max(1, table.countUsableSlots(replica));
     }
 
     /** Returns the attempts that keep the replica from its usable slots or wait ahead of its next attempt. */

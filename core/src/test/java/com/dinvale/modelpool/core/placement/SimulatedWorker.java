@@ -24,8 +24,10 @@ import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import com.dinvale.modelpool.core.slots.Payloads;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
+import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -305,21 +307,28 @@ final class SimulatedWorker {
             }
 
             @Override
-            public Execution execute(int slotIndex, String input, Completion<String> completion) {
+            public Execution execute(BitSet slotIndexes, List<String> inputs, Completion<String> completion) {
                 Behavior behavior = pool.behaviors.apply(version);
                 if (behavior == Behavior.BLOCKING) {
                     return new BlockedExecution();
                 }
                 return new TimedExecution(
                         scheduler,
-                        slotIndex,
+                        slotIndexes,
                         (long) (getServiceNanos() * slowdown * (loadingCount > 0 ? pool.loadingSlowdown : 1)),
-                        () -> {
+                        time -> {
                             switch (behavior) {
-                                case FAILING -> completion.complete(Completed.Status.MODEL_FAILED, "injected", null);
-                                case REJECTING -> completion.complete(Completed.Status.INVALID_INPUT, "injected", null);
+                                case FAILING ->
+                                    completion.complete(
+                                            List.of(RequestOutcome.ofError(Completed.Status.MODEL_FAILED, "injected")),
+                                            time);
+                                case REJECTING ->
+                                    completion.complete(
+                                            List.of(RequestOutcome.ofError(Completed.Status.INVALID_INPUT, "injected")),
+                                            time);
                                 case CRASHING -> events.onFailed(ReplicaFailure.Kind.CRASHED, "exit status 139");
-                                default -> completion.complete(Completed.Status.OK, "", input);
+                                default ->
+                                    completion.complete(List.of(RequestOutcome.ofResult(inputs.getFirst())), time);
                             }
                         });
             }
@@ -364,13 +373,13 @@ final class SimulatedWorker {
         public void suspend() {}
 
         @Override
-        public void resume(int slotIndex) {}
+        public void resume(BitSet slotIndexes) {}
 
         @Override
         public void cancel() {}
 
         @Override
-        public long getCpuNanos() {
+        public long getProgressNanos() {
             return 0;
         }
     }

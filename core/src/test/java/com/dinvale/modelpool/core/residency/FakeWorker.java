@@ -22,8 +22,10 @@ import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
+import com.dinvale.modelpool.core.slots.ExecutionTime;
 import com.dinvale.modelpool.core.slots.GatewayOutput;
 import com.dinvale.modelpool.core.slots.Payloads;
+import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -32,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A worker core on a virtual clock, with fake processes. A payload is its attempt's id, and every digest is "d". */
@@ -47,6 +50,9 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     final VirtualScheduler clock = new VirtualScheduler();
     final WorkerCore<Long> core;
     final List<FakeProcess> processes = new ArrayList<>();
+    /** The attempt ids of each batch that has started. */
+    final List<List<Long>> batches = new ArrayList<>();
+
     final List<Start> starts = new ArrayList<>();
     final List<WorkerMessage> messages = new ArrayList<>();
     final Map<Long, WorkerMessage> replies = new LinkedHashMap<>();
@@ -193,6 +199,11 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     }
 
     long sendDispatch(String model, DispatchMode mode, long timeoutNanos) {
+        return sendDispatch(model, mode, timeoutNanos, 0);
+    }
+
+    /** {@code timeoutNanos} limits the start, and {@code stopTimeoutNanos} the end unless it is 0. */
+    long sendDispatch(String model, DispatchMode mode, long timeoutNanos, long stopTimeoutNanos) {
         long attemptId = ++lastAttemptId;
         unreleasedPayloads.add(attemptId);
         session.onMessage(
@@ -203,7 +214,8 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
                                 .setModel(model)
                                 .setDigest(DIGEST)
                                 .setMode(mode)
-                                .setDeadlineNanos(clock.getNanos() + timeoutNanos))
+                                .setDeadlineNanos(clock.getNanos() + timeoutNanos)
+                                .setStopNanos(stopTimeoutNanos == 0 ? 0 : clock.getNanos() + stopTimeoutNanos))
                         .build(),
                 attemptId);
         return attemptId;
@@ -288,6 +300,14 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
         final List<TimedExecution> executions = new ArrayList<>();
         BitSet exclusiveSlots = new BitSet();
         long serviceNanos = SERVICE_NANOS;
+        int slotsPerBatch = 1;
+        int maxBatchSize = 1;
+        BiPredicate<Long, Long> joinable = (_, _) -> true;
+        final Set<Long> invalidInputs = new HashSet<>();
+
+        /** The part of each batch's time that is reported as a wait for a CPU. */
+        long cpuWaitNanos;
+
         boolean ignoresCancellation;
         boolean failsToExecute;
         boolean live;
@@ -322,19 +342,25 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
         }
 
         @Override
-        public Execution execute(int slotIndex, Long input, Completion<Long> completion) {
-            checkSlot(slotIndex);
+        public Execution execute(BitSet slotIndexes, List<Long> inputs, Completion<Long> completion) {
+            checkSlots(slotIndexes);
             if (failsToExecute) {
                 throw new IllegalStateException("injected");
             }
             if (executions.size() == slotCount) {
-                throw new AssertionError(model + " has more unfinished requests than there are slots");
+                throw new AssertionError(model + " has more unfinished batches than there are slots");
             }
-            starts.add(new Start(input, model, slotIndex, clock.getNanos()));
+            if (inputs.size() > maxBatchSize) {
+                throw new AssertionError(model + " has a batch of " + inputs.size() + " requests");
+            }
+            batches.add(inputs);
+            inputs.forEach(input -> starts.add(new Start(input, model, slotIndexes.nextSetBit(0), clock.getNanos())));
             onStart.run();
-            TimedExecution execution = new TimedExecution(clock, slotIndex, serviceNanos, () -> {
+            TimedExecution execution = new TimedExecution(clock, slotIndexes, serviceNanos, time -> {
                 executions.removeIf(TimedExecution::hasEnded);
-                completion.complete(Completed.Status.OK, "", input);
+                completion.complete(
+                        inputs.stream().map(this::createOutcome).toList(),
+                        new ExecutionTime(time.cpuNanos() - cpuWaitNanos, 0, cpuWaitNanos));
             });
             executions.add(execution);
             return new Execution() {
@@ -344,9 +370,9 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
                 }
 
                 @Override
-                public void resume(int nextSlotIndex) {
-                    checkSlot(nextSlotIndex);
-                    execution.resume(nextSlotIndex);
+                public void resume(BitSet nextIndexes) {
+                    checkSlots(nextIndexes);
+                    execution.resume(nextIndexes);
                 }
 
                 @Override
@@ -357,18 +383,44 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
                 }
 
                 @Override
-                public long getCpuNanos() {
-                    return execution.getCpuNanos();
+                public long getProgressNanos() {
+                    return execution.getProgressNanos();
                 }
             };
         }
 
-        private void checkSlot(int slotIndex) {
+        private RequestOutcome<Long> createOutcome(Long input) {
+            if (!invalidInputs.contains(input)) {
+                return RequestOutcome.ofResult(input);
+            }
+            release(input);
+            return RequestOutcome.ofError(Completed.Status.INVALID_INPUT, "injected");
+        }
+
+        @Override
+        public int getSlotsPerBatch() {
+            return slotsPerBatch;
+        }
+
+        @Override
+        public int getMaxBatchSize() {
+            return maxBatchSize;
+        }
+
+        @Override
+        public boolean canJoin(Long first, Long other) {
+            return joinable.test(first, other);
+        }
+
+        private void checkSlots(BitSet slotIndexes) {
+            if (slotIndexes.isEmpty() || slotIndexes.cardinality() > slotsPerBatch) {
+                throw new AssertionError(model + " has a batch on slots " + slotIndexes);
+            }
             for (FakeProcess other : processes) {
                 if (stopped
-                        || other.executions.stream().anyMatch(execution -> execution.getSlotIndex() == slotIndex)
-                        || (other != this && other.exclusiveSlots.get(slotIndex))) {
-                    throw new AssertionError(model + " may not run on slot " + slotIndex);
+                        || other.executions.stream().anyMatch(execution -> execution.occupiesAny(slotIndexes))
+                        || (other != this && other.exclusiveSlots.intersects(slotIndexes))) {
+                    throw new AssertionError(model + " may not run on slots " + slotIndexes);
                 }
             }
         }

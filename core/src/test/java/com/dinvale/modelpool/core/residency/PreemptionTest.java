@@ -189,7 +189,7 @@ class PreemptionTest {
             assertThat(worker.core.getSlots().countBusySlots()).isEqualTo(slotCount);
             for (int index = 0; index < shares.size(); index++) {
                 slotMillis[index] += worker.processes.get(index).executions.stream()
-                        .filter(execution -> execution.getSlotIndex() >= 0)
+                        .filter(execution -> execution.isRunning())
                         .count();
                 if (millis % 3000 == 0) {
                     // A model may lag by four quanta, and by two quanta of slot time for each slot.

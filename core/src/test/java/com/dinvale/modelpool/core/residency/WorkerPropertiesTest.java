@@ -25,6 +25,15 @@ class WorkerPropertiesTest {
 
     @Property(tries = 300, seed = "1", shrinking = ShrinkingMode.OFF)
     void keepsItsLimitsAndAnswersEveryDispatchOnce(@ForAll long seed) {
+        checkRandomSteps(seed, false);
+    }
+
+    @Property(tries = 300, seed = "2", shrinking = ShrinkingMode.OFF)
+    void keepsItsLimitsWithBatchesOnSeveralSlots(@ForAll long seed) {
+        checkRandomSteps(seed, true);
+    }
+
+    private static void checkRandomSteps(long seed, boolean batching) {
         SplittableRandom random = new SplittableRandom(seed);
         int replicaCapacity = random.nextInt(2, 5);
         int maxModels = random.nextInt(2, 5);
@@ -39,13 +48,18 @@ class WorkerPropertiesTest {
 
         for (int step = 0; step < 1000; step++) {
             applyRandomStep(worker, random, latestStartNanos);
+            for (int index = 0; batching && index < worker.processes.size(); index++) {
+                worker.processes.get(index).slotsPerBatch = 1 + index % SLOT_COUNT;
+                worker.processes.get(index).maxBatchSize = 1 + index % 4;
+            }
 
             assertThat(worker.listLiveProcesses()).hasSizeLessThanOrEqualTo(Math.min(replicaCapacity, maxModels));
             assertThat(worker.core.getReservedBytes())
                     .isEqualTo(worker.listLiveProcesses().size() * MODEL_BYTES);
             assertThat(worker.core.getSlots().getUnreservedSlots()).isGreaterThan(-1e-6);
             assertThat(worker.report.getReplicasList()).isEqualTo(worker.core.listReplicas());
-            if (worker.core.getSlots().getQueueLength() > 0) {
+            // A batch that needs several slots leaves fewer than that idle.
+            if (!batching && worker.core.getSlots().getQueueLength() > 0) {
                 int exclusiveCount = worker.core.listReplicas().stream()
                         .mapToInt(ReplicaStatus::getExclusiveSlots)
                         .sum();

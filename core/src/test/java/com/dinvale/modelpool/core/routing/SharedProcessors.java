@@ -1,10 +1,13 @@
 package com.dinvale.modelpool.core.routing;
 
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.core.slots.ExecutionTime;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor.Execution;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** The processors of one host, which the running executions of its workers share equally. */
 final class SharedProcessors {
@@ -19,7 +22,7 @@ final class SharedProcessors {
         clock.scheduleRepeating(TICK_NANOS, this::runTasks);
     }
 
-    Execution startExecution(long requiredNanos, Runnable onEnd) {
+    Execution startExecution(long requiredNanos, Consumer<ExecutionTime> onEnd) {
         Task task = new Task(requiredNanos, onEnd);
         runningTasks.add(task);
         return task;
@@ -34,20 +37,22 @@ final class SharedProcessors {
         long sliceNanos = (long) (TICK_NANOS / Math.max(1, getLoad()));
         for (Task task : List.copyOf(runningTasks)) {
             task.cpuNanos += sliceNanos;
+            task.cpuWaitNanos += TICK_NANOS - sliceNanos;
             if (task.cpuNanos >= task.requiredNanos && runningTasks.remove(task)) {
                 task.ended = true;
-                task.onEnd.run();
+                task.onEnd.accept(new ExecutionTime(task.cpuNanos, 0, task.cpuWaitNanos));
             }
         }
     }
 
     private final class Task implements Execution {
-        final Runnable onEnd;
+        final Consumer<ExecutionTime> onEnd;
         long requiredNanos;
         long cpuNanos;
+        long cpuWaitNanos;
         boolean ended;
 
-        Task(long requiredNanos, Runnable onEnd) {
+        Task(long requiredNanos, Consumer<ExecutionTime> onEnd) {
             this.requiredNanos = requiredNanos;
             this.onEnd = onEnd;
         }
@@ -58,7 +63,7 @@ final class SharedProcessors {
         }
 
         @Override
-        public void resume(int slotIndex) {
+        public void resume(BitSet slotIndexes) {
             if (!ended) {
                 runningTasks.add(this);
             }
@@ -67,11 +72,11 @@ final class SharedProcessors {
         @Override
         public void cancel() {
             requiredNanos = 0;
-            resume(0);
+            resume(new BitSet());
         }
 
         @Override
-        public long getCpuNanos() {
+        public long getProgressNanos() {
             return cpuNanos;
         }
     }

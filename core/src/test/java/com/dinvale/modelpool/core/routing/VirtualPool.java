@@ -19,8 +19,10 @@ import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
+import com.dinvale.modelpool.core.slots.ExecutionTime;
 import com.dinvale.modelpool.core.slots.Payloads;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
+import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.core.slots.SlotReplica;
 import com.dinvale.modelpool.core.slots.SlotScheduler;
 import com.dinvale.modelpool.core.slots.TimedExecution;
@@ -439,9 +441,10 @@ final class VirtualPool {
         }
 
         @Override
-        public Execution execute(int slotIndex, Request input, Completion<Request> completion) {
+        public Execution execute(BitSet slotIndexes, List<Request> inputs, Completion<Request> completion) {
+            Request input = inputs.getFirst();
             executionCount++;
-            sharedExecutionCount += exclusiveSlots.get(slotIndex) ? 0 : 1;
+            sharedExecutionCount += exclusiveSlots.intersects(slotIndexes) ? 0 : 1;
             input.executionCount++;
             heldInputs.add(input);
             input.lastStartNanos = clock.getNanos();
@@ -452,14 +455,19 @@ final class VirtualPool {
             boolean succeeds = outcome == Completed.Status.OK;
             long nanos = input.serviceNanos > 0 ? input.serviceNanos : serviceNanos.getAsLong();
             long requiredNanos = succeeds ? (long) (slowdown * nanos) : 100_000;
-            Runnable onEnd = () -> {
+            Consumer<ExecutionTime> onEnd = time -> {
                 if (!input.crashes) {
                     heldInputs.remove(input);
-                    sendReply(() -> completion.complete(outcome, succeeds ? "" : "injected", succeeds ? input : null));
+                    sendReply(() -> completion.complete(
+                            List.of(
+                                    succeeds
+                                            ? RequestOutcome.ofResult(input)
+                                            : RequestOutcome.ofError(outcome, "injected")),
+                            time));
                 }
             };
             Execution timed = processors == null
-                    ? new TimedExecution(clock, slotIndex, requiredNanos, onEnd)
+                    ? new TimedExecution(clock, slotIndexes, requiredNanos, onEnd)
                     : processors.startExecution(requiredNanos, onEnd);
             return new Execution() {
                 @Override
@@ -468,8 +476,8 @@ final class VirtualPool {
                 }
 
                 @Override
-                public void resume(int nextSlotIndex) {
-                    timed.resume(nextSlotIndex);
+                public void resume(BitSet nextIndexes) {
+                    timed.resume(nextIndexes);
                 }
 
                 @Override
@@ -478,8 +486,8 @@ final class VirtualPool {
                 }
 
                 @Override
-                public long getCpuNanos() {
-                    return (long) (cpuShare * timed.getCpuNanos());
+                public long getProgressNanos() {
+                    return (long) (cpuShare * timed.getProgressNanos());
                 }
             };
         }

@@ -21,12 +21,15 @@ final class ModelConnection extends ByteToMessageDecoder {
     /** A larger body is collected in parts, because one buffer would be copied whenever it grows. */
     private static final int MAX_CONTIGUOUS_BYTES = 256 << 10;
 
+    /** What the model process has measured of the request that a frame answers. */
+    record Cost(long cpuNanos, long blockedNanos) {}
+
     /** The process to which a connection belongs. */
     interface Listener {
         void onConnected(ModelConnection connection, int threadIndex, int threadId);
 
         /** The receiver must retain {@code body} to use it after this call. */
-        void onFrame(ModelConnection connection, byte kind, long cpuNanos, ByteBuf body) throws IOException;
+        void onFrame(ModelConnection connection, byte kind, Cost cost, ByteBuf body) throws IOException;
 
         void onDisconnected(ModelConnection connection);
     }
@@ -36,7 +39,7 @@ final class ModelConnection extends ByteToMessageDecoder {
     private @Nullable Listener process;
     private @Nullable LargeFrame largeFrame;
 
-    private record LargeFrame(byte kind, long cpuNanos, int bodyBytes, CompositeByteBuf body) {}
+    private record LargeFrame(byte kind, Cost cost, int bodyBytes, CompositeByteBuf body) {}
 
     ModelConnection(Channel channel, LongFunction<@Nullable Listener> processesByLaunchId) {
         this.channel = channel;
@@ -77,12 +80,12 @@ final class ModelConnection extends ByteToMessageDecoder {
             return;
         }
         byte kind = input.skipBytes(Integer.BYTES).readByte();
-        long cpuNanos = input.readLong();
+        Cost cost = new Cost(input.readLong(), input.readLong());
         if (bodyBytes > MAX_CONTIGUOUS_BYTES) {
             largeFrame =
-                    new LargeFrame(kind, cpuNanos, bodyBytes, channel.alloc().compositeDirectBuffer(Integer.MAX_VALUE));
+                    new LargeFrame(kind, cost, bodyBytes, channel.alloc().compositeDirectBuffer(Integer.MAX_VALUE));
         } else {
-            deliverFrame(kind, cpuNanos, input.readSlice(bodyBytes));
+            deliverFrame(kind, cost, input.readSlice(bodyBytes));
         }
     }
 
@@ -95,16 +98,16 @@ final class ModelConnection extends ByteToMessageDecoder {
         if (frame.body.readableBytes() == frame.bodyBytes) {
             largeFrame = null;
             try {
-                deliverFrame(frame.kind, frame.cpuNanos, frame.body);
+                deliverFrame(frame.kind, frame.cost, frame.body);
             } finally {
                 frame.body.release();
             }
         }
     }
 
-    private void deliverFrame(byte kind, long cpuNanos, ByteBuf body) throws IOException {
+    private void deliverFrame(byte kind, Cost cost, ByteBuf body) throws IOException {
         if (process != null) {
-            process.onFrame(this, kind, cpuNanos, body);
+            process.onFrame(this, kind, cost, body);
             return;
         }
         process = kind == ModelProtocol.HELLO ? processesByLaunchId.apply(body.readLong()) : null;

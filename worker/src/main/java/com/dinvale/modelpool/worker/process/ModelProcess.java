@@ -187,12 +187,13 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     }
 
     @Override
-    public void onFrame(ModelConnection connection, byte kind, long cpuNanos, ByteBuf body) throws IOException {
+    public void onFrame(ModelConnection connection, byte kind, ModelConnection.Cost cost, ByteBuf body)
+            throws IOException {
         if (state == State.STOPPED) {
             return;
         }
         if (!connection.equals(control)) {
-            getRunner().onReply(connection, kind, cpuNanos, body);
+            getRunner().onReply(connection, kind, cost, body);
             return;
         }
         switch (kind) {
@@ -256,8 +257,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     }
 
     @Override
-    public Execution execute(int slotIndex, ByteBuf input, Completion<ByteBuf> completion) {
-        return getRunner().execute(slotIndex, input, completion);
+    public Execution execute(BitSet slotIndexes, List<ByteBuf> inputs, Completion<ByteBuf> completion) {
+        return getRunner().execute(slotIndexes, inputs, completion);
     }
 
     @Override

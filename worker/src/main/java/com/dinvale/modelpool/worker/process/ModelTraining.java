@@ -12,6 +12,7 @@ import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import com.dinvale.modelpool.transport.NodeLoop;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -100,8 +102,11 @@ public final class ModelTraining implements ReplicaHost.Events {
         List<Tensor> tensors = List.of(inputs.remove());
         ByteBuffer batch = ByteBuffer.allocate(TensorBatch.getEncodedSize(tensors));
         TensorBatch.encodeTensors(tensors, batch);
+        BitSet slotIndexes = new BitSet();
+        slotIndexes.set(0);
         ReplicaExecutor.Execution execution =
-                process.execute(0, Unpooled.wrappedBuffer(batch.array()), (status, errorMessage, output) -> {
+                process.execute(slotIndexes, List.of(Unpooled.wrappedBuffer(batch.array())), (outcomes, time) -> {
+                    ByteBuf output = outcomes.getFirst().output();
                     if (output != null) {
                         output.release();
                     }
@@ -109,7 +114,7 @@ public final class ModelTraining implements ReplicaHost.Events {
                 });
         execution.suspend();
         process.probe(() -> {});
-        execution.resume(0);
+        execution.resume(slotIndexes);
     }
 
     @Override

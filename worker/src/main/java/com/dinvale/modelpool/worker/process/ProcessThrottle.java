@@ -34,7 +34,7 @@ final class ProcessThrottle {
             suspended |= (thread.state == RequestThread.State.SUSPENDED || (detached && idleSlots.isEmpty()))
                     && suspension != Suspension.TIMER;
             if (thread.state == RequestThread.State.RUNNING) {
-                heldSlots.set(thread.slotIndex);
+                heldSlots.or(thread.slotIndexes);
             }
         }
         boolean stop = suspended && heldSlots.isEmpty() && suspension == Suspension.SIGNAL;
@@ -59,7 +59,7 @@ final class ProcessThrottle {
         }
         BitSet slots = new BitSet();
         if (isolation.bindsSlots() || (suspended && thread.state == RequestThread.State.RUNNING)) {
-            slots.set(thread.slotIndex);
+            slots.or(thread.slotIndexes);
         }
         return slots;
     }

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.InputChecksum;
+import com.dinvale.modelpool.core.slots.ExecutionTime;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
+import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import com.dinvale.modelpool.runtime.ModelProtocol;
 import com.dinvale.modelpool.runtime.ModelProtocol.Suspension;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private static final ProcessLimits LIMITS = ProcessLimits.DEFAULT;
     private static final int MAX_PENDING_PROBES = 256;
+
+    /** Passing a request to the process and back takes up to this long on an idle host, and a nanosecond per byte. */
+    private static final long HAND_OVER_NANOS = 500_000;
 
     private final ProcessContext context;
     private final ModelConnection control;
@@ -73,7 +78,11 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     }
 
     @Override
-    public Execution execute(int slotIndex, ByteBuf input, Completion<ByteBuf> completion) {
+    public Execution execute(BitSet slotIndexes, List<ByteBuf> inputs, Completion<ByteBuf> completion) {
+        if (inputs.size() != 1) {
+            throw new IllegalArgumentException("a batch has " + inputs.size() + " requests; the maximum is 1");
+        }
+        ByteBuf input = inputs.getFirst();
         RequestInput heldInput = new RequestInput(input);
         long inputBytes = heldInput.byteCount;
         for (int index = 0; index < requests.size(); index++) {
@@ -82,29 +91,31 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
                 input.release();
                 return new TimedExecution(
                         context.loop(),
-                        slotIndex,
+                        slotIndexes,
                         0,
-                        () -> completion.complete(
-                                Completed.Status.MODEL_FAILED,
-                                "a request with the same inputs has exceeded the deadline and is still running",
-                                null));
+                        time -> completion.complete(
+                                List.of(
+                                        RequestOutcome.ofError(
+                                                Completed.Status.MODEL_FAILED,
+                                                "a request with the same inputs has exceeded the deadline and is still running")),
+                                time));
             }
             inputBytes += other.input.byteCount;
         }
         memoryLimit.allowInputs(inputBytes);
-        Request request = new Request(findIdleThread(slotIndex), heldInput, completion);
+        Request request = new Request(findIdleThread(slotIndexes), heldInput, completion);
         requests.add(request);
-        request.setRunning(slotIndex);
+        request.setRunning(slotIndexes);
         request.sendInput();
         return request;
     }
 
-    /** Prefers the thread that last ran on the slot, which is bound to its CPU already. */
-    private RequestThread findIdleThread(int slotIndex) {
+    /** Prefers the thread that last ran on these slots, which is bound to their CPUs already. */
+    private RequestThread findIdleThread(BitSet slotIndexes) {
         RequestThread selected = null;
         for (int index = 0; index < threads.size(); index++) {
             RequestThread thread = threads.get(index);
-            if (thread.state == State.IDLE && (selected == null || thread.slotIndex == slotIndex)) {
+            if (thread.state == State.IDLE && (selected == null || thread.slotIndexes.equals(slotIndexes))) {
                 selected = thread;
             }
         }
@@ -112,13 +123,13 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     }
 
     /** The receiver must retain {@code body} to use it after this call. */
-    void onReply(ModelConnection connection, byte kind, long cpuNanos, ByteBuf body) {
+    void onReply(ModelConnection connection, byte kind, ModelConnection.Cost cost, ByteBuf body) {
         Request request = findRequest(connection);
         if (kind == ModelProtocol.OUT_OF_MEMORY && request.overlapsCancelled && !request.cancelled) {
             request.awaitedRequests =
                     requests.stream().filter(other -> other.cancelled).toList();
         } else {
-            finishRequest(request, kind, cpuNanos, body);
+            finishRequest(request, kind, cost, body);
         }
         repeatWaitingRequests();
     }
@@ -135,10 +146,10 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         }
     }
 
-    private void finishRequest(Request request, byte kind, long cpuNanos, ByteBuf body) {
+    private void finishRequest(Request request, byte kind, ModelConnection.Cost cost, ByteBuf body) {
         requests.remove(request);
         request.input.release();
-        request.cpuNanos = cpuNanos;
+        request.progressNanos = cost.cpuNanos() + (suspension == Suspension.SIGNAL ? 0 : cost.blockedNanos());
         if (request.thread.state == State.DETACHED) {
             // Without privileges its priority cannot be raised again.
             threads.remove(request.thread);
@@ -148,22 +159,28 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             return;
         }
         if (kind == ModelProtocol.RESULT) {
-            longestResultNanos = Math.max(longestResultNanos, cpuNanos);
+            longestResultNanos = Math.max(longestResultNanos, request.progressNanos);
         }
         request.thread.state = State.IDLE;
-        switch (kind) {
-            case ModelProtocol.RESULT -> request.completion.complete(Completed.Status.OK, "", body.retain());
-            case ModelProtocol.INVALID_INPUT, ModelProtocol.OUTPUTS_TOO_LARGE -> {
-                request.outputsTooLarge = kind == ModelProtocol.OUTPUTS_TOO_LARGE;
-                request.completion.complete(Completed.Status.INVALID_INPUT, body.toString(UTF_8), null);
-            }
-            case ModelProtocol.OUT_OF_MEMORY ->
-                request.completion.complete(
-                        Completed.Status.MODEL_FAILED, memoryLimit.describeExcess("the request"), null);
-            default -> request.completion.complete(Completed.Status.MODEL_FAILED, body.toString(UTF_8), null);
-        }
+        request.completion.complete(
+                List.of(createOutcome(kind, body)), request.divideRunTime(cost, body.readableBytes()));
         // After the completion, which often passes the slot to a suspended request of this process.
         applyStates();
+    }
+
+    private RequestOutcome<ByteBuf> createOutcome(byte kind, ByteBuf body) {
+        return switch (kind) {
+            case ModelProtocol.RESULT -> RequestOutcome.ofResult(body.retain());
+            case ModelProtocol.INVALID_INPUT, ModelProtocol.OUTPUTS_TOO_LARGE ->
+                new RequestOutcome<>(
+                        Completed.Status.INVALID_INPUT,
+                        body.toString(UTF_8),
+                        null,
+                        kind == ModelProtocol.OUTPUTS_TOO_LARGE);
+            case ModelProtocol.OUT_OF_MEMORY ->
+                RequestOutcome.ofError(Completed.Status.MODEL_FAILED, memoryLimit.describeExcess("the request"));
+            default -> RequestOutcome.ofError(Completed.Status.MODEL_FAILED, body.toString(UTF_8));
+        };
     }
 
     private Request findRequest(ModelConnection connection) {
@@ -218,7 +235,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
     void onProbeReply(ByteBuf body) {
         Probe probe = probes.remove();
-        probe.subjects.forEach(request -> request.cpuNanos = Math.max(request.cpuNanos, body.readLong()));
+        probe.subjects.forEach(request -> request.progressNanos = Math.max(request.progressNanos, body.readLong()));
         probe.reply();
     }
 
@@ -302,7 +319,6 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         boolean running;
 
         boolean cancelled;
-        boolean outputsTooLarge;
 
         /** Whether the process has held a cancelled request since this one was last sent. */
         boolean overlapsCancelled;
@@ -311,9 +327,10 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         @Nullable
         List<Request> awaitedRequests;
 
+        private final long startNanos = context.loop().getNanos();
         private long changeNanos;
         private long earlierRunNanos;
-        long cpuNanos;
+        long progressNanos;
         /** Null until the request is overdue. */
         ProgressClock.@Nullable Timeout timeout;
 
@@ -354,6 +371,18 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             return earlierRunNanos + (running ? context.loop().getNanos() - changeNanos : 0);
         }
 
+        /** Whatever the process and the hand-over do not account for, some thread on the request's path has waited. */
+        ExecutionTime divideRunTime(ModelConnection.Cost cost, int outputBytes) {
+            long runNanos = getRunNanos();
+            // A thread that a signal has stopped counts that time as blocked.
+            long stoppedNanos = suspension == Suspension.SIGNAL ? context.loop().getNanos() - startNanos - runNanos : 0;
+            long cpuNanos = Math.min(cost.cpuNanos(), runNanos);
+            long blockedNanos = Math.min(
+                    Math.max(0, cost.blockedNanos() - stoppedNanos) + HAND_OVER_NANOS + input.byteCount + outputBytes,
+                    runNanos - cpuNanos);
+            return new ExecutionTime(cpuNanos, blockedNanos, runNanos - cpuNanos - blockedNanos);
+        }
+
         private void recordRunning(boolean next) {
             earlierRunNanos = getRunNanos();
             changeNanos = context.loop().getNanos();
@@ -368,10 +397,10 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             }
         }
 
-        void setRunning(int slotIndex) {
+        void setRunning(BitSet slotIndexes) {
             recordRunning(true);
             thread.state = State.RUNNING;
-            thread.slotIndex = slotIndex;
+            thread.slotIndexes = slotIndexes;
             applyStates();
         }
 
@@ -386,8 +415,8 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         }
 
         @Override
-        public void resume(int slotIndex) {
-            setRunning(slotIndex);
+        public void resume(BitSet slotIndexes) {
+            setRunning(slotIndexes);
             if (suspension != Suspension.SIGNAL) {
                 sendControlFrame(ModelProtocol.RESUME);
             }
@@ -408,7 +437,11 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
         private void finishWaiting() {
             if (requests.contains(this)) {
-                onReply(thread.connection, ModelProtocol.OUT_OF_MEMORY, cpuNanos, Unpooled.EMPTY_BUFFER);
+                onReply(
+                        thread.connection,
+                        ModelProtocol.OUT_OF_MEMORY,
+                        new ModelConnection.Cost(progressNanos, 0),
+                        Unpooled.EMPTY_BUFFER);
             }
         }
 
@@ -430,7 +463,9 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
                     .nextLong(LIMITS.detachedTimeoutNanos(), 2 * LIMITS.detachedTimeoutNanos()));
             context.isolation().setRank(thread.threadId, CpuRank.DETACHED);
             // The completion frees the slot, after which the scheduler names the idle ones.
-            completion.complete(Completed.Status.MODEL_FAILED, "the request was cancelled", null);
+            completion.complete(
+                    List.of(RequestOutcome.ofError(Completed.Status.MODEL_FAILED, "the request was cancelled")),
+                    ExecutionTime.NONE);
             applyStates();
             applyIdleSlots();
         }
@@ -440,13 +475,8 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         }
 
         @Override
-        public boolean areOutputsTooLarge() {
-            return outputsTooLarge;
-        }
-
-        @Override
-        public long getCpuNanos() {
-            return cpuNanos;
+        public long getProgressNanos() {
+            return progressNanos;
         }
     }
 }

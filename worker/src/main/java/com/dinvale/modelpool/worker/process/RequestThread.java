@@ -18,8 +18,8 @@ final class RequestThread {
     final ModelConnection connection;
     State state = State.IDLE;
 
-    /** The slot of its current or last request. */
-    int slotIndex;
+    /** The slots of its current or last request. */
+    BitSet slotIndexes = new BitSet();
 
     /** Counts its requests, as the thread itself does. */
     long requestNumber;
@@ -29,7 +29,7 @@ final class RequestThread {
 
     RequestThread(int threadId, int slotIndex, ModelConnection connection) {
         this.threadId = threadId;
-        this.slotIndex = slotIndex;
+        slotIndexes.set(slotIndex);
         this.connection = connection;
     }
 

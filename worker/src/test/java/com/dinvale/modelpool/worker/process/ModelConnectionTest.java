@@ -19,7 +19,7 @@ class ModelConnectionTest implements ModelConnection.Listener {
     public void onConnected(ModelConnection connection, int threadIndex, int threadId) {}
 
     @Override
-    public void onFrame(ModelConnection connection, byte kind, long cpuNanos, ByteBuf body) {
+    public void onFrame(ModelConnection connection, byte kind, ModelConnection.Cost cost, ByteBuf body) {
         bodies.add(body.retain());
     }
 
@@ -30,6 +30,7 @@ class ModelConnectionTest implements ModelConnection.Listener {
         ByteBuf frame = Unpooled.buffer()
                 .writeInt(body.length)
                 .writeByte(kind)
+                .writeLong(0)
                 .writeLong(0)
                 .writeBytes(body);
         while (frame.isReadable()) {

@@ -1,0 +1,103 @@
+package com.dinvale.modelpool.core.slots;
+
+import java.util.BitSet;
+import java.util.List;
+
+/** Attempts of one replica that its executor runs together. It holds all of its slots, or none. */
+final class Batch<P> {
+    final SlotReplica<P> replica;
+
+    /** In the order of their inputs. Cancelled attempts stay until the batch ends. */
+    final List<Attempt<P>> attempts;
+
+    final long startNanos;
+    private final ReplicaExecutor.Execution execution;
+    private boolean running = true;
+    private boolean ended;
+    private long changeNanos;
+    private long earlierRunNanos;
+
+    /** Receives the executor's completion. */
+    interface Listener<P> {
+        void onCompleted(Batch<P> batch, List<RequestOutcome<P>> outcomes, ExecutionTime time);
+    }
+
+    /** Starts {@code attempts} on {@code slotIndexes}. */
+    Batch(SlotReplica<P> replica, List<Attempt<P>> attempts, BitSet slotIndexes, long nowNanos, Listener<P> listener) {
+        this.replica = replica;
+        this.attempts = attempts;
+        startNanos = nowNanos;
+        changeNanos = nowNanos;
+        execution = replica.executor.execute(
+                slotIndexes,
+                attempts.size() == 1
+                        ? List.of(attempts.getFirst().input)
+                        : attempts.stream().map(attempt -> attempt.input).toList(),
+                (outcomes, time) -> listener.onCompleted(this, outcomes, time));
+        attempts.forEach(attempt -> attempt.batch = this);
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    /** A cancelled batch has no attempt left that awaits a reply, but keeps its slots or its turn until it has stopped. */
+    boolean isCancelled() {
+        for (int index = 0; index < attempts.size(); index++) {
+            if (!attempts.get(index).stopped) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    long getArrivalNanos() {
+        return attempts.getFirst().arrivalNanos;
+    }
+
+    /** Returns the time for which the batch has held its slots. */
+    long getRunNanos(long nowNanos) {
+        return earlierRunNanos + (running ? nowNanos - changeNanos : 0);
+    }
+
+    /** Returns the time for which a batch that has ended was suspended. */
+    long getSuspendedNanos() {
+        return changeNanos - startNanos - earlierRunNanos;
+    }
+
+    long getProgressNanos() {
+        return execution.getProgressNanos();
+    }
+
+    void suspend(long nowNanos) {
+        setRunning(false, nowNanos);
+        execution.suspend();
+    }
+
+    void resume(BitSet slotIndexes, long nowNanos) {
+        setRunning(true, nowNanos);
+        execution.resume(slotIndexes);
+    }
+
+    /** Must follow the stop of each attempt. The others' results do not depend on it, so only the last one counts. */
+    void cancelIfUnneeded() {
+        if (isCancelled()) {
+            execution.cancel();
+        }
+    }
+
+    void end(long nowNanos) {
+        setRunning(false, nowNanos);
+        ended = true;
+    }
+
+    private void setRunning(boolean next, long nowNanos) {
+        earlierRunNanos = getRunNanos(nowNanos);
+        changeNanos = nowNanos;
+        running = next;
+    }
+}
