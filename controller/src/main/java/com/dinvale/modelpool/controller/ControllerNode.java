@@ -79,6 +79,7 @@ public final class ControllerNode implements RunningNode {
         network = new PeerNetwork(node.security());
         MemberStatus identity = MemberStatus.newBuilder()
                 .setId(id)
+                .setZone(node.zone())
                 .setPoolSchemaVersion(ModelSchema.VERSION)
                 .setLinkAddress(node.getAdvertisedAddress(settings.linkPort()).toString())
                 .setHttpAddress(node.getAdvertisedAddress(node.httpPort()).toString())

@@ -24,6 +24,7 @@ public final class GatewaysCommand extends AdminCommand {
                 client.getJson("/v1/gateways"),
                 "gateways",
                 "id",
+                "zone",
                 "link_address",
                 "connected",
                 "revision",

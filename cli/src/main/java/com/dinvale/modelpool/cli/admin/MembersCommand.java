@@ -21,6 +21,7 @@ public final class MembersCommand extends AdminCommand {
                 client.getJson("/v1/members"),
                 "members",
                 "id",
+                "zone",
                 "state",
                 "raft",
                 "http",

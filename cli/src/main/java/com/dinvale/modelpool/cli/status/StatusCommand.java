@@ -7,13 +7,17 @@ import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.client.admin.AdminReply;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Shows the cluster. */
 @Command(name = "status", description = "Show the leader, the workers and each model's replicas and traffic.")
@@ -63,6 +67,7 @@ public final class StatusCommand extends AdminCommand {
             System.out.print(CLEAR_SCREEN);
         }
         System.out.println(formatSummary(status, String.valueOf(modelCount)));
+        printZones(client, status);
         ArrayNode rows = JsonNodeFactory.instance.arrayNode();
         models.valueStream()
                 .limit(rowLimit)
@@ -109,6 +114,50 @@ public final class StatusCommand extends AdminCommand {
         if (rows.size() < modelCount) {
             System.out.println("and " + (modelCount - rows.size()) + " more models; --all lists them");
         }
+    }
+
+    /** Prints each zone's live workers, connected gateways and reachable controllers, if any worker has a zone. */
+    private void printZones(AdminClient client, JsonNode status) {
+        if (status.path("workers")
+                .valueStream()
+                .allMatch(worker -> worker.path("zone").asString("").isEmpty())) {
+            return;
+        }
+        Map<String, ObjectNode> rows = new TreeMap<>();
+        countByZone(
+                rows,
+                "workers",
+                status.path("workers"),
+                node -> node.path("live").asBoolean());
+        countByZone(
+                rows,
+                "gateways",
+                client.getJson("/v1/gateways").path("gateways"),
+                node -> node.path("connected").asBoolean());
+        countByZone(
+                rows,
+                "controllers",
+                client.getJson("/v1/members").path("members"),
+                node -> !node.path("state").asString().equals("unreachable"));
+        ObjectNode table = JsonNodeFactory.instance.objectNode();
+        table.putArray("rows").addAll(rows.values());
+        System.out.println();
+        printTable(table, "rows", "zone", "workers", "gateways", "controllers");
+    }
+
+    private static void countByZone(
+            Map<String, ObjectNode> rows, String column, JsonNode nodes, Predicate<JsonNode> running) {
+        nodes.valueStream().filter(running).forEach(node -> {
+            ObjectNode row = rows.computeIfAbsent(
+                    node.path("zone").asString(""),
+                    zone -> JsonNodeFactory.instance
+                            .objectNode()
+                            .put("zone", zone)
+                            .put("workers", 0)
+                            .put("gateways", 0)
+                            .put("controllers", 0));
+            row.put(column, row.path(column).asInt() + 1);
+        });
     }
 
     /** Formats the {@code pending_bytes} and {@code remaining_seconds} of {@code progress}. */

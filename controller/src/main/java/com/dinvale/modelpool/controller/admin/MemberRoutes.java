@@ -36,7 +36,15 @@ public final class MemberRoutes {
     private final Executor executor;
 
     record MemberView(
-            String id, String state, String raft, String http, long epoch, long term, long revision, String cause) {}
+            String id,
+            String zone,
+            String state,
+            String raft,
+            String http,
+            long epoch,
+            long term,
+            long revision,
+            String cause) {}
 
     record EpochView(String clusterId, long epoch, long revision, List<String> members, List<String> warnings) {}
 
@@ -90,7 +98,7 @@ public final class MemberRoutes {
 
     private static MemberView describeMember(ControllerMember member, @Nullable MemberStatus status) {
         if (status == null) {
-            return new MemberView(member.getId(), "unreachable", member.getRaftAddress(), "", 0, 0, 0, "");
+            return new MemberView(member.getId(), "", "unreachable", member.getRaftAddress(), "", 0, 0, 0, "");
         }
         String state = switch (status.getPhase()) {
             case RUNNING -> status.getLeaderId().equals(status.getId()) ? "leader" : "follower";
@@ -99,6 +107,7 @@ public final class MemberRoutes {
         };
         return new MemberView(
                 member.getId(),
+                status.getZone(),
                 state,
                 member.getRaftAddress(),
                 status.getHttpAddress(),

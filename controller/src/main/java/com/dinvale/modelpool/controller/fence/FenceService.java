@@ -30,6 +30,7 @@ public final class FenceService implements LeaderService {
     /** One entry of {@code GET /v1/gateways}. */
     public record GatewayView(
             String id,
+            String zone,
             String linkAddress,
             boolean connected,
             long revision,
@@ -70,6 +71,7 @@ public final class FenceService implements LeaderService {
                 authority.listGateways().stream()
                         .map(state -> new GatewayView(
                                 state.member().getId(),
+                                state.member().getZone(),
                                 state.member().getLinkAddress(),
                                 sessions.containsKey(state.member().getId()),
                                 state.appliedRevision(),

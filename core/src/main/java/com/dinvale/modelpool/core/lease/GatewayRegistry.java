@@ -252,6 +252,7 @@ final class GatewayRegistry {
     private static GatewayMember.Builder createMember(String id, GatewayRecord record) {
         return GatewayMember.newBuilder()
                 .setId(id)
+                .setZone(record.latest.getZone())
                 .setLinkAddress(record.latest.getLinkAddress())
                 .setStorageId(record.latest.getStorageId())
                 .setSocketId(record.latest.getSocketId());
@@ -269,6 +270,7 @@ final class GatewayRegistry {
             if (previous == null
                     || previous.getDeclaredStopped() != member.getDeclaredStopped()
                     || previous.getNonvoting() != member.getNonvoting()
+                    || !previous.getZone().equals(member.getZone())
                     || previous.getStorageId() != member.getStorageId()
                     || previous.getSocketId() != member.getSocketId()
                     || !previous.getLinkAddress().equals(member.getLinkAddress())) {
