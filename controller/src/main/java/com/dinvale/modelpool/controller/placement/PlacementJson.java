@@ -22,6 +22,7 @@ final class PlacementJson {
         ObjectNode json = createObject()
                 .put("id", worker.id())
                 .put("live", worker.live())
+                .put("impaired", worker.impaired())
                 .put("revision", worker.revision())
                 .put("cordoned", worker.cordoned())
                 .put("terminating", worker.terminating())

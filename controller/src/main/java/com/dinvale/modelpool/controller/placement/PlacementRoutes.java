@@ -42,6 +42,7 @@ final class PlacementRoutes {
             long revision,
             String leader,
             boolean settled,
+            List<String> failingModels,
             ClusterInspector.PrefetchView prefetch,
             Iterator<ObjectNode> workers) {}
 
@@ -81,10 +82,12 @@ final class PlacementRoutes {
     private StatusView getStatus(AdminRequest request) {
         boolean withReplicas = !request.hasFlag("omit_replicas");
         List<WorkerView> workers = planner.createInspector().listWorkers();
+        List<String> failingModels = planner.getWorkers().getImpairments().listFailingModels();
         return new StatusView(
                 context.getPolicy().getRevision(),
                 context.getLeaderId(),
-                planner.isSettled(),
+                planner.isSettled() && failingModels.isEmpty(),
+                failingModels,
                 planner.createInspector().describePrefetches(),
                 workers.stream()
                         .map(worker -> PlacementJson.createWorker(worker, withReplicas))

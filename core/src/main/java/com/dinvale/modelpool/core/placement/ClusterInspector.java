@@ -33,6 +33,7 @@ public final class ClusterInspector {
             String id,
             WorkerSpec spec,
             boolean live,
+            boolean impaired,
             boolean cordoned,
             boolean terminating,
             long revision,
@@ -155,13 +156,14 @@ public final class ClusterInspector {
     }
 
     public Summary createSummary() {
-        Map<String, Integer> workers = new HashMap<>(Map.of("live", 0, "suspect", 0, "lost", 0, "cordoned", 0));
+        Map<String, Integer> workers =
+                new HashMap<>(Map.of("live", 0, "suspect", 0, "lost", 0, "cordoned", 0, "impaired", 0));
         Map<ReplicaKind, Integer> replicas = new HashMap<>();
         int liveSlots = 0;
         for (Occupancy occupancy : state.getOccupancies()) {
             WorkerState worker = occupancy.getWorker();
             String workerState = worker.isResponsive()
-                    ? (worker.isDraining() ? "cordoned" : "live")
+                    ? (worker.isDraining() ? "cordoned" : worker.isImpaired() ? "impaired" : "live")
                     : (worker.isLost() ? "lost" : "suspect");
             liveSlots += workerState.equals("live") ? worker.getSpec().getSlotCount() : 0;
             workers.merge(workerState, 1, Integer::sum);
@@ -230,6 +232,7 @@ public final class ClusterInspector {
                 worker.getId(),
                 worker.getSpec(),
                 report != null,
+                worker.isImpaired(),
                 worker.isCordoned(),
                 worker.isTerminating(),
                 worker.getPolicyRevision(),

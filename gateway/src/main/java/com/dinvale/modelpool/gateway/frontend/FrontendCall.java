@@ -132,9 +132,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         modelName = codec.getModelName();
         model = policy.findModel(modelName);
         memory.setModel(model);
-        maxRequestBytes = model == null || model.getMaxRequestBytes() == 0
-                ? Limits.MAX_REQUEST_BYTES
-                : (int) Math.min(model.getMaxRequestBytes(), Limits.MAX_REQUEST_BYTES);
+        maxRequestBytes = getMaxRequestBytes(model);
         Failure denial = connection
                 .getLoop()
                 .clientKeys
@@ -147,6 +145,12 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                 Math.max(body.getAnnouncedBytes(), memory.getBuffer().readableBytes()));
     }
 
+    private static int getMaxRequestBytes(@Nullable ModelPolicy model) {
+        return model == null || model.getMaxRequestBytes() == 0
+                ? Limits.MAX_REQUEST_BYTES
+                : (int) Math.min(model.getMaxRequestBytes(), Limits.MAX_REQUEST_BYTES);
+    }
+
     private boolean checkBodySize(long bodyBytes) {
         if (bodyBytes > maxRequestBytes) {
             denyCall(createInvalid(
@@ -156,7 +160,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         return bodyBytes <= maxRequestBytes;
     }
 
-    /** Ends the call with {@code denial}, or with {@code POLICY_STALE} if {@link #policyRevision} may be outdated. */
+    /** Ends the call with {@code denial}, or with {@code POLICY_STALE} unless a policy under lease denies it too. */
     private void denyCall(Failure denial) {
         state.invalidRequestCount.increment();
         classifyCall();
@@ -165,8 +169,19 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         releaseMemory();
         String deniedModel = modelName;
         long checkedRevision = policyRevision;
+        int checkedLimitBytes = maxRequestBytes;
         connection.queryBackend(
-                () -> Objects.requireNonNullElse(state.checkLease(checkedRevision, deniedModel), denial), this::refuse);
+                () -> {
+                    PolicySnapshot policy = state.backend.getPolicy();
+                    Failure keyDenial = state.routingLoop.clientKeys.checkAccess(
+                            policy, headers.clientKey(), deniedModel.isEmpty() ? null : deniedModel);
+                    boolean stillDenied = keyDenial != null
+                            || (denial.reason() == Reason.TOO_LARGE
+                                    && getMaxRequestBytes(policy.findModel(deniedModel)) == checkedLimitBytes);
+                    Failure stale = state.checkLease(stillDenied ? policy.getRevision() : checkedRevision, deniedModel);
+                    return stale != null ? stale : Objects.requireNonNullElse(keyDenial, denial);
+                },
+                this::refuse);
     }
 
     private void onModelKnown() {

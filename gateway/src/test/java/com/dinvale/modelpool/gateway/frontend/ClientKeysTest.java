@@ -48,6 +48,15 @@ class ClientKeysTest {
                 .statusCode();
     }
 
+    @Test
+    void unrelatedRevisionDoesNotMakeADenialStale() {
+        fixture.policyOnIoThreads = fixture.getPolicy();
+        fixture.setClientKeys(createKey("one", "echo"), createKey("added", "echo"));
+        assertThat(postWithKey("Bearer wrong", "echo")).isEqualTo(401);
+        assertThat(postWithKey("Bearer one", "hold")).isEqualTo(403);
+        assertThat(postWithKey("Bearer added", "echo")).isIn(200, 503);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "Bearer one, echo, 200, 0",

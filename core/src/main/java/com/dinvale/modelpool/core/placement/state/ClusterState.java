@@ -123,9 +123,10 @@ public final class ClusterState {
                 .findReplica(other -> other != replica && other.getModel() == replica.getModel() && other.isPinned());
     }
 
-    /** Returns whether the replica must move: it retires, or its worker is draining or has no slot for it. */
+    /** Returns whether the replica must move: it retires, or its worker is impaired, is draining or has no slot for it. */
     public boolean mustMigrate(Replica replica) {
         return replica.isRetiring()
+                || replica.getWorker().isImpaired()
                 || replica.getWorker().isDraining()
                 || (replica.getExclusiveSlots() == 0
                         && getOccupancy(replica.getWorker()).getSharedSlots() <= 0

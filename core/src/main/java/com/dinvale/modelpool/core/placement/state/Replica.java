@@ -29,6 +29,7 @@ public final class Replica {
     private long readyNanos;
     private boolean retiring;
     private long retiringSinceNanos;
+    private boolean overdue;
 
     Replica(WorkerState worker, ModelState model, ReplicaVersion version, long nowNanos) {
         this.worker = worker;
@@ -138,6 +139,11 @@ public final class Replica {
         return retiring;
     }
 
+    /** Returns whether the replica is still loading, so slowly that another worker should try. */
+    public boolean isOverdue() {
+        return overdue && !isReady();
+    }
+
     /** Returns whether the replica has a version that is being replaced. */
     public boolean isOutdated() {
         return !version.equals(model.getRollout().getTargetVersion());
@@ -164,6 +170,10 @@ public final class Replica {
                 && !worker.isLinkMissing()
                 && (model.isHeldCanary() || isInService())
                 && nowNanos - readyNanos >= LIVENESS.propagationNanos();
+    }
+
+    void markOverdue() {
+        overdue = true;
     }
 
     void setModel(ModelState next) {

@@ -47,6 +47,7 @@ public final class WorkerState {
     private boolean lost;
     private boolean cordoned;
     private boolean terminating;
+    private boolean impaired;
 
     WorkerState(String id, WorkerSpec spec) {
         this.id = id;
@@ -101,6 +102,11 @@ public final class WorkerState {
         return terminating;
     }
 
+    /** Returns whether the worker fails to serve although it sends heartbeats. Its replicas move if others have capacity. */
+    public boolean isImpaired() {
+        return impaired;
+    }
+
     /** Returns whether most gateways have no link to the worker. */
     public boolean isLinkMissing() {
         return linkMissing;
@@ -135,7 +141,7 @@ public final class WorkerState {
 
     /** Returns whether the worker may get new replicas. */
     public boolean isSchedulable() {
-        return isAssignable() && !isDraining();
+        return isAssignable() && !isDraining() && !impaired;
     }
 
     /** Returns whether the worker's operator allows the runtime of {@code version}. */
@@ -158,6 +164,10 @@ public final class WorkerState {
 
     void setCordoned(boolean next) {
         cordoned = next;
+    }
+
+    void setImpaired(boolean next) {
+        impaired = next;
     }
 
     void openSession(WorkerSpec nextSpec, long nowNanos) {

@@ -30,6 +30,7 @@ public final class WorkerTracker {
     private final EventLog events;
     private final AssignmentQueue assignments;
     private final PauseAwareClock livenessClock;
+    private final ImpairmentTracker impairments;
     private final long term;
     private long lastJoinNanos;
     private long lastLateJoinNanos;
@@ -44,9 +45,14 @@ public final class WorkerTracker {
         this.events = events;
         this.livenessClock = livenessClock;
         this.term = term;
+        impairments = new ImpairmentTracker(state, events);
         assignments = writer.getAssignments();
         lastJoinNanos = livenessClock.getNanos();
         lastLateJoinNanos = lastJoinNanos;
+    }
+
+    public ImpairmentTracker getImpairments() {
+        return impairments;
     }
 
     /** Returns whether a worker that this leader did not know has connected within the gap between joins. */
@@ -121,6 +127,7 @@ public final class WorkerTracker {
 
     /** Applies what a gateway reports about workers. */
     public void applyGatewayReport(String gatewayId, DemandReport report) {
+        impairments.applyDemand(gatewayId, report);
         for (LinkedWorker linked : report.getLinkedWorkersList()) {
             if (findWorker(linked.getWorkerId()) == null) {
                 state.getLateWorkers().addWorker(gatewayId, linked);
@@ -182,6 +189,7 @@ public final class WorkerTracker {
                 state.markChanged(worker);
             }
         }
+        impairments.updateImpairments();
         if (capacityAdded) {
             capacityAdded = false;
             for (ModelState model : state.getModels()) {
