@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,8 @@ public final class ImpairmentTracker {
     private final Map<WorkerState, Examination> examinations = new LinkedHashMap<>();
     private List<WorkerState> sample = List.of();
     private ProbedWorkers probedWorkers = ProbedWorkers.getDefaultInstance();
+    private ProbedWorkers publishedWorkers = probedWorkers;
+    private long publishedNanos;
 
     ImpairmentTracker(ClusterState state, EventLog events) {
         this.state = state;
@@ -59,9 +62,16 @@ public final class ImpairmentTracker {
         overdueLoads = new OverdueLoads(state, events);
     }
 
-    /** Returns the workers that the gateways are to probe. */
-    public ProbedWorkers getProbedWorkers() {
-        return probedWorkers;
+    /** Returns the workers that the gateways are to probe, if the list has changed or must be repeated. */
+    public Optional<ProbedWorkers> takeProbedWorkers() {
+        boolean repeat = probedWorkers.getWorkerIdsCount() > 0
+                && state.getNanos() - publishedNanos >= PlacementThresholds.SECOND;
+        if (!repeat && probedWorkers.equals(publishedWorkers)) {
+            return Optional.empty();
+        }
+        publishedWorkers = probedWorkers;
+        publishedNanos = state.getNanos();
+        return Optional.of(probedWorkers);
     }
 
     /** Returns the names of the models whose admitted requests end in fallbacks. */
