@@ -11,6 +11,7 @@ import com.dinvale.modelpool.core.placement.state.PlacementThresholds;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,32 @@ class PlannerDemandTest {
                         .setIntervalNanos(50_000_000)
                         .addModels(demand)
                         .build());
+    }
+
+    /** Each reading of the leader's clock takes 20 microseconds, so that a round needs over 25 ms to visit the models. */
+    @Test
+    void surgeGetsLoadsAlthoughVisitingTheModelsTakesLongerThanARound() {
+        pool.addWorkers(40, SimulatedPool.createSpec(2, 3072, 60));
+        pool.addModels(IntStream.range(0, 1500)
+                .mapToObj(index -> pool.createModel("tail-" + index, Priority.STANDARD, 16, 1, 0, 0))
+                .toArray(ModelPolicy.Builder[]::new));
+        pool.addModels(pool.createModel("surging", Priority.BULK, 512, 100, 0, 1));
+        IntStream.range(0, 1500).forEach(index -> pool.ratesByModel.put("tail-" + index, 1.0));
+        pool.advanceSeconds(12);
+        AtomicLong leaderNanos = new AtomicLong();
+        pool.roundRunner = round -> {
+            if (pool.scheduler.getNanos() >= leaderNanos.get()) {
+                leaderNanos.set(pool.scheduler.getNanos());
+                pool.minLeaderNanos = () -> leaderNanos.addAndGet(20_000);
+                round.run();
+                pool.minLeaderNanos = leaderNanos::get;
+            }
+        };
+
+        pool.ratesByModel.put("surging", 400.0);
+        pool.advanceSeconds(6);
+
+        assertThat(pool.listReady("surging")).hasSizeGreaterThanOrEqualTo(20);
     }
 
     @Test

@@ -16,13 +16,11 @@ import com.dinvale.modelpool.core.placement.state.Shortfall;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +68,7 @@ final class WorkerSearch {
         scorer = new CandidateScorer(state, request, victims, eligible);
         suppliedSlots = model.getSlots().getSuppliedSlots();
         remainingLoadCount = loadLimit;
-        remainingRoundCount = state.getRemainingLoadCount();
+        remainingRoundCount = state.hasSearchTime() ? state.getRemainingLoadCount() : 0;
         budget = loadLimit > 0 && remainingRoundCount > 0
                 ? new LoadBudget(state, LoadBudget.Rank.of(model, request.replicaClass()))
                 : null;
@@ -91,37 +89,21 @@ final class WorkerSearch {
         if (remainingLoadCount > 0 && isBudgetSpent()) {
             deferred = true;
         } else if (remainingLoadCount > 0) {
-            sampleWorkers();
+            WorkerSampler.sampleWorkers(state, model, request.version(), WORK.sampleSize(), this::addLoadCandidate);
         }
     }
 
-    /** Takes the workers with the artifact on disk first, and then the others from an offset that moves each round. */
-    private void sampleWorkers() {
-        Set<WorkerState> holders =
-                state.getArtifacts().getHolders(request.version().getDigest());
-        int count = 0;
-        for (Iterator<WorkerState> iterator = holders.iterator(); count < WORK.sampleSize() && iterator.hasNext(); ) {
-            count += addLoadCandidate(state.getOccupancy(iterator.next()));
-        }
-        List<Occupancy> all = state.getOccupancies();
-        long offset = model.getName().hashCode() + (long) state.getRound().index() * WORK.sampleSize();
-        for (int index = 0; count < 2 * WORK.sampleSize() && index < all.size(); index++) {
-            Occupancy occupancy = all.get(Math.floorMod(offset + index, all.size()));
-            count += holders.contains(occupancy.getWorker()) ? 0 : addLoadCandidate(occupancy);
-        }
-    }
-
-    private int addLoadCandidate(Occupancy occupancy) {
-        CandidateScorer.Candidate candidate = scorer.evaluateWorker(occupancy, true, suppliedSlots);
+    private boolean addLoadCandidate(WorkerState worker) {
+        CandidateScorer.Candidate candidate = scorer.evaluateWorker(state.getOccupancy(worker), true, suppliedSlots);
         if (candidate == null || candidate.existing() != null) {
-            return 0;
+            return false;
         }
-        if (occupancy.getWorker().getBackoffs().isDelayed(model.getName(), state.getNanos())) {
+        if (worker.getBackoffs().isDelayed(model.getName(), state.getNanos())) {
             failing = true;
-            return 0;
+            return false;
         }
         addCandidate(candidate);
-        return 1;
+        return true;
     }
 
     private Zone getZone(WorkerState worker) {

@@ -40,6 +40,7 @@ public final class ClusterState {
     private long meanStartNanos;
     private Round round = Round.NONE;
     private int remainingLoadCount;
+    private long searchNanos;
 
     public ClusterState(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -179,9 +180,19 @@ public final class ClusterState {
         return round;
     }
 
-    /** Returns how many more loads this round may plan; 0 once its time is spent. */
+    /** Returns how many more loads this round may start. */
     public int getRemainingLoadCount() {
         return remainingLoadCount;
+    }
+
+    /** Returns whether this round may rank the workers for another load. */
+    public boolean hasSearchTime() {
+        return searchNanos < WORK.roundNanos();
+    }
+
+    /** Only searches use up a round's time. Otherwise the time to visit the models of a large pool would leave none for loads. */
+    public void chargeSearch(long nanos) {
+        searchNanos += nanos;
     }
 
     /** Returns whether the gateway is cut off from most workers. Its clients then fail over, so nothing is loaded for it. */
@@ -196,10 +207,11 @@ public final class ClusterState {
     void startRound() {
         round = round.createNext(occupancies, getNanos());
         remainingLoadCount = WORK.loadsPerRound();
+        searchNanos = 0;
     }
 
     void chargeRound(int loadCount) {
-        remainingLoadCount = getNanos() - round.startNanos() >= WORK.roundNanos() ? 0 : remainingLoadCount - loadCount;
+        remainingLoadCount -= loadCount;
     }
 
     void addWorker(WorkerState worker) {

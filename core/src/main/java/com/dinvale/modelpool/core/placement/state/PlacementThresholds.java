@@ -177,7 +177,7 @@ public final class PlacementThresholds {
     /**
      * How much work planning may cause.
      *
-     * @param roundNanos the period of planning rounds, and the time after which a round starts no search
+     * @param roundNanos the period of planning rounds, and the time that the searches of one round may take
      * @param loadsPerRound bounds the duration of a round
      * @param sampleSize feasible workers among which a search chooses, so that its cost does not grow with the pool
      * @param retryNanos least delay after a search that found no worker, and the period of background planning
