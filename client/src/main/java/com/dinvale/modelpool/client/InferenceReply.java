@@ -2,8 +2,10 @@ package com.dinvale.modelpool.client;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.RequestTrace;
+import com.dinvale.modelpool.api.tensor.Parameter;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import java.util.List;
+import java.util.Map;
 
 /** The one terminal reply of a call. */
 public sealed interface InferenceReply {
@@ -12,6 +14,20 @@ public sealed interface InferenceReply {
         /** Returns where the request ran and for how long, or {@link RequestTrace#NONE} if the gateway did not say. */
         public RequestTrace getTrace() {
             return outputs instanceof TracedOutputs traced ? traced.trace : RequestTrace.NONE;
+        }
+
+        /** Returns the parameters of the result: the pool's, and those of the model's program. */
+        public Map<String, Object> getParameters() {
+            return Parameter.selectValues(listParameters(), Parameter.Scope.MESSAGE, "");
+        }
+
+        public Map<String, Object> getOutputParameters(String outputName) {
+            return Parameter.selectValues(listParameters(), Parameter.Scope.OUTPUT, outputName);
+        }
+
+        /** Returns the parameters of the result and of all its outputs. */
+        public List<Parameter> listParameters() {
+            return outputs instanceof TracedOutputs traced ? traced.listParameters() : List.of();
         }
     }
 

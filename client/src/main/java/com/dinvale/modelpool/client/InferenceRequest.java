@@ -1,9 +1,11 @@
 package com.dinvale.modelpool.client;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.tensor.Parameter;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * An inference request. The client copies the tensors before {@code infer} or {@code inferAsync} returns.
@@ -12,9 +14,16 @@ import java.util.List;
  * @param id optional; the result repeats it
  * @param outputNames the outputs to return, or empty for all
  * @param timeout the longest time until the call ends, retries included
+ * @param parameters for the model's program
  */
 public record InferenceRequest(
-        String model, String version, String id, List<Tensor> inputs, List<String> outputNames, Duration timeout) {
+        String model,
+        String version,
+        String id,
+        List<Tensor> inputs,
+        List<String> outputNames,
+        Duration timeout,
+        List<Parameter> parameters) {
     private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
 
     public InferenceRequest {
@@ -23,6 +32,15 @@ public record InferenceRequest(
         }
         inputs = List.copyOf(inputs);
         outputNames = List.copyOf(outputNames);
+        parameters = List.copyOf(parameters);
+        for (Parameter parameter : parameters) {
+            checkParameter(parameter, inputs, outputNames);
+        }
+    }
+
+    public InferenceRequest(
+            String model, String version, String id, List<Tensor> inputs, List<String> outputNames, Duration timeout) {
+        this(model, version, id, inputs, outputNames, timeout, List.of());
     }
 
     public static InferenceRequest create(String model, List<Tensor> inputs, Duration timeout) {
@@ -30,14 +48,52 @@ public record InferenceRequest(
     }
 
     public InferenceRequest withVersion(String digest) {
-        return new InferenceRequest(model, digest, id, inputs, outputNames, timeout);
+        return new InferenceRequest(model, digest, id, inputs, outputNames, timeout, parameters);
     }
 
     public InferenceRequest withId(String requestId) {
-        return new InferenceRequest(model, version, requestId, inputs, outputNames, timeout);
+        return new InferenceRequest(model, version, requestId, inputs, outputNames, timeout, parameters);
     }
 
     public InferenceRequest withOutputNames(List<String> names) {
-        return new InferenceRequest(model, version, id, inputs, names, timeout);
+        return new InferenceRequest(model, version, id, inputs, names, timeout, parameters);
+    }
+
+    /** {@code value} is a boolean, an integer, a floating-point number or a string. */
+    public InferenceRequest withParameter(String key, Object value) {
+        return withParameter(new Parameter(Parameter.Scope.MESSAGE, "", key, value));
+    }
+
+    /** Throws {@link InvalidInputException} unless the request has this input. */
+    public InferenceRequest withInputParameter(String inputName, String key, Object value) {
+        return withParameter(new Parameter(Parameter.Scope.INPUT, inputName, key, value));
+    }
+
+    /** Throws {@link InvalidInputException} unless {@link #withOutputNames} has named this output. */
+    public InferenceRequest withOutputParameter(String outputName, String key, Object value) {
+        return withParameter(new Parameter(Parameter.Scope.OUTPUT, outputName, key, value));
+    }
+
+    private InferenceRequest withParameter(Parameter parameter) {
+        List<Parameter> all =
+                Stream.concat(parameters.stream(), Stream.of(parameter)).toList();
+        return new InferenceRequest(model, version, id, inputs, outputNames, timeout, all);
+    }
+
+    private static void checkParameter(Parameter parameter, List<Tensor> inputs, List<String> outputNames) {
+        String name = parameter.tensorName();
+        boolean hasOwner = switch (parameter.scope()) {
+            case MESSAGE -> name.isEmpty();
+            case INPUT -> inputs.stream().anyMatch(input -> input.getName().equals(name));
+            case OUTPUT -> outputNames.contains(name);
+        };
+        if (!hasOwner) {
+            throw new InvalidInputException("parameter '" + parameter.key() + "' belongs to tensor '" + name
+                    + "', which the request does not list");
+        }
+        if (parameter.value() instanceof Parameter.Json) {
+            throw new InvalidInputException("parameter '" + parameter.key()
+                    + "' is an object, an array or a number beyond 64 bits, which only REST can carry");
+        }
     }
 }

@@ -10,6 +10,8 @@ import com.dinvale.modelpool.api.proto.inference.InferParameter;
 import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
 import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.GrpcParameters;
+import com.dinvale.modelpool.api.tensor.Parameter;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.client.routing.GatewayResponse;
 import com.dinvale.modelpool.client.routing.WireHeaders;
@@ -29,6 +31,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +79,7 @@ final class WireFormat {
                 .setModelName(request.model())
                 .setModelVersion(request.version())
                 .setId(request.id());
+        putParameters(request, Parameter.Scope.MESSAGE, "", builder::putParameters);
         for (Tensor input : request.inputs()) {
             var tensor = ModelInferRequest.InferInputTensor.newBuilder()
                     .setName(input.getName())
@@ -83,11 +87,15 @@ final class WireFormat {
             for (long dimension : input.getShape()) {
                 tensor.addShape(dimension);
             }
+            putParameters(request, Parameter.Scope.INPUT, input.getName(), tensor::putParameters);
             builder.addInputs(tensor);
         }
-        request.outputNames()
-                .forEach(name -> builder.addOutputs(ModelInferRequest.InferRequestedOutputTensor.newBuilder()
-                        .setName(name)));
+        for (String name : request.outputNames()) {
+            var output =
+                    ModelInferRequest.InferRequestedOutputTensor.newBuilder().setName(name);
+            putParameters(request, Parameter.Scope.OUTPUT, name, output::putParameters);
+            builder.addOutputs(output);
+        }
         List<ByteBuffer> parts = new ArrayList<>();
         ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
         parts.add(prefix);
@@ -99,6 +107,15 @@ final class WireFormat {
         ByteBuf message = Unpooled.wrappedBuffer(parts.toArray(ByteBuffer[]::new));
         prefix.putInt(1, message.readableBytes() - PREFIX_BYTES);
         return message;
+    }
+
+    private static void putParameters(
+            InferenceRequest request,
+            Parameter.Scope scope,
+            String tensorName,
+            BiConsumer<String, InferParameter> target) {
+        Parameter.selectValues(request.parameters(), scope, tensorName)
+                .forEach((key, value) -> target.accept(key, GrpcParameters.encodeValue(value)));
     }
 
     /** Returns the tag and the length of one entry of {@code raw_input_contents}. */
@@ -153,7 +170,8 @@ final class WireFormat {
         } catch (InvalidInputException e) {
             throw new IOException(e.getMessage(), e);
         }
-        return new InferenceReply.Result(response.getModelVersion(), new TracedOutputs(outputs, readTrace(response)));
+        return new InferenceReply.Result(
+                response.getModelVersion(), new TracedOutputs(outputs, readTrace(response), response));
     }
 
     private static RequestTrace readTrace(ModelInferResponse response) {

@@ -1,15 +1,21 @@
 package com.dinvale.modelpool.runtime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.Digests;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ensures that a load or a result depends only on unchanged files of an unpacked archive. Every file is pinned, and is
@@ -36,7 +42,12 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
 
     private int retainedPinCount;
     private volatile long evictionCount;
-    private boolean changed;
+
+    /** The sum of {@link #hashLink} over all links, because their paths might not fit the heap. */
+    private long linkHashSum;
+
+    /** The first change. */
+    private @Nullable String change;
 
     /** Pages are locked up to {@code lockableBytes}: of all files during the load, and then of those in use. */
     ArchiveVerifier(Path directory, WriteDetection writeDetection, long lockableBytes) throws IOException {
@@ -50,11 +61,32 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
         return pins.pinFile(file);
     }
 
-    boolean hasExpectedFileCount() throws IOException {
-        try (Stream<Path> files =
+    /** A link needs no pin: it cannot be written, its replacement is an event, and an open reports its target. */
+    void addLink(Path link, Path target) {
+        linkHashSum += hashLink(link, target);
+    }
+
+    private static long hashLink(Path link, Path target) {
+        return ByteBuffer.wrap(Digests.createSha256().digest((link + "\0" + target).getBytes(UTF_8)))
+                .getLong();
+    }
+
+    /** Returns whether there are as many files as pins, and exactly the added links. */
+    boolean hasExpectedEntries() throws IOException {
+        long fileCount = 0;
+        long hashSum = 0;
+        try (Stream<Path> paths =
                 Files.find(directory, Integer.MAX_VALUE, (_, attributes) -> !attributes.isDirectory())) {
-            return files.count() == pins.getPinCount();
+            for (Iterator<Path> iterator = paths.iterator(); iterator.hasNext(); ) {
+                Path path = iterator.next();
+                if (Files.isSymbolicLink(path)) {
+                    hashSum += hashLink(path, Files.readSymbolicLink(path));
+                } else {
+                    fileCount++;
+                }
+            }
         }
+        return fileCount == pins.getPinCount() && hashSum == linkHashSum;
     }
 
     long sumMappedBytes() {
@@ -111,14 +143,17 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
         }
     }
 
-    boolean hasChanged() {
-        return !runCheck(() -> {
+    /** Returns how a file has changed, or null if none has. */
+    @Nullable
+    String findChange() {
+        boolean unchanged = runCheck(() -> {
             watch.readEvents(this);
             pins.verifyActivePins();
         });
+        return unchanged ? null : change;
     }
 
-    /** Returns a number that rises, at the latest in {@link #hasChanged}, if a file in use was read from the disk again. */
+    /** Returns a number that rises, at the latest in {@link #findChange}, if a file in use was read from the disk again. */
     long getEvictionCount() {
         return evictionCount;
     }
@@ -133,11 +168,10 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
         try {
             check.run();
             evictionCount = pins.getEvictionCount();
-            return !changed;
+            return change == null;
         } catch (IOException | UncheckedIOException | InternalError | OutOfMemoryError e) {
             // An InternalError is a failed read of a mapped page. After any of these, an event may have been lost.
-            changed = true;
-            System.err.println("cannot verify the unpacked artifact: " + e);
+            recordChange(String.valueOf(e.getMessage()).replace(directory + "/", ""));
             return false;
         } finally {
             lock.unlock();
@@ -145,8 +179,12 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
     }
 
     @Override
-    public void onChanged() {
-        changed = true;
+    public void onChanged(Path file) {
+        recordChange("'" + directory.relativize(file) + "'");
+    }
+
+    private void recordChange(String description) {
+        change = Objects.requireNonNullElse(change, description);
     }
 
     @Override
@@ -161,7 +199,9 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
     public void onOverflow() throws IOException {
         // Listing the directories would fill the queue again.
         watch.setReportsOpens(false);
-        changed |= !hasExpectedFileCount();
+        if (!hasExpectedEntries()) {
+            recordChange("the files and links differ from those of the archive");
+        }
         watch.setReportsOpens(true);
         for (Iterator<Path> files = pins.listFiles().iterator(); files.hasNext(); ) {
             onOpened(files.next());

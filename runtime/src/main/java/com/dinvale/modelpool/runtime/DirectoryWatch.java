@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The inotify events of a tree, for the life of the process. The JDK's {@code WatchService} reports through a thread, so
@@ -40,7 +41,7 @@ final class DirectoryWatch {
     private static final int POLLIN = 1;
 
     interface Listener {
-        void onChanged();
+        void onChanged(Path file);
 
         void onOpened(Path file) throws IOException;
 
@@ -117,12 +118,19 @@ final class DirectoryWatch {
         byte[] paddedName = new byte[events.getInt()];
         events.get(paddedName);
         switch (mask) {
-            case IN_OPEN ->
-                listener.onOpened(Objects.requireNonNull(directory)
-                        .resolve(MemorySegment.ofArray(paddedName).getString(0)));
+            case IN_OPEN -> listener.onOpened(resolveName(directory, paddedName));
             case IN_OPEN | IN_ISDIR -> {}
             case IN_Q_OVERFLOW -> listener.onOverflow();
-            default -> listener.onChanged();
+            default -> listener.onChanged(resolveName(directory, paddedName));
         }
+    }
+
+    /** An event of the directory itself has no name. */
+    private static Path resolveName(@Nullable Path directory, byte[] paddedName) {
+        return Objects.requireNonNull(directory)
+                .resolve(
+                        paddedName.length == 0
+                                ? ""
+                                : MemorySegment.ofArray(paddedName).getString(0));
     }
 }

@@ -5,7 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Parameter;
+import com.dinvale.modelpool.api.tensor.Parameter.Scope;
+import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
@@ -20,7 +24,11 @@ import java.io.StringReader;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /** The client's side of the Open Inference Protocol's REST bodies, with or without its binary tensor extension. */
@@ -29,6 +37,9 @@ final class InferenceMessages {
     private static final int WRITE_BUFFER_CHARS = 512;
 
     private static final int MAX_ID_OFFSET = 1024;
+
+    /** In place of an output's index, for a field of the response itself. */
+    private static final int RESPONSE_INDEX = -1;
 
     private InferenceMessages() {}
 
@@ -71,14 +82,15 @@ final class InferenceMessages {
     }
 
     /** Returns the JSON of a request and, if {@code binary}, the contents of the tensors after it. */
-    static List<ByteBuffer> encodeRequest(
-            String id, List<Tensor> inputs, List<String> outputNames, boolean binary, Arena arena) throws IOException {
+    static List<ByteBuffer> encodeRequest(String id, TensorBatch request, boolean binary, Arena arena)
+            throws IOException {
+        List<Parameter> parameters = ParameterRecords.decodeParameters(request.parameterRecords());
         NativeBuffer json = new NativeBuffer(arena);
         List<ByteBuffer> parts = new ArrayList<>();
         try (JsonWriter writer =
                 new JsonWriter(new BufferedWriter(new OutputStreamWriter(json, UTF_8), WRITE_BUFFER_CHARS))) {
             writer.beginObject().name("id").value(id).name("inputs").beginArray();
-            for (Tensor input : inputs) {
+            for (Tensor input : request.tensors()) {
                 writer.beginObject().name("name").value(input.getName());
                 writer.name("datatype")
                         .value(input.getDataType().name())
@@ -88,49 +100,59 @@ final class InferenceMessages {
                     writer.value(dimension);
                 }
                 writer.endArray();
+                Map<String, Object> values = Parameter.selectValues(parameters, Scope.INPUT, input.getName());
                 if (binary) {
-                    writer.name("parameters")
-                            .beginObject()
-                            .name("binary_data_size")
-                            .value(input.getByteCount())
-                            .endObject();
+                    values.put("binary_data_size", input.getByteCount());
                     parts.add(input.getData());
                 } else {
                     JsonElements.writeElements(writer.name("data"), input);
                 }
+                JsonParameters.writeValues(writer, values);
                 writer.endObject();
             }
             writer.endArray();
-            if (!outputNames.isEmpty()) {
+            if (!request.outputNames().isEmpty()) {
                 writer.name("outputs").beginArray();
-                for (String name : outputNames) {
-                    writer.beginObject().name("name").value(name).endObject();
+                for (String name : request.outputNames()) {
+                    writer.beginObject().name("name").value(name);
+                    JsonParameters.writeValues(writer, Parameter.selectValues(parameters, Scope.OUTPUT, name));
+                    writer.endObject();
                 }
                 writer.endArray();
             }
+            Map<String, Object> values = Parameter.selectValues(parameters, Scope.MESSAGE, "");
             if (binary) {
-                writer.name("parameters")
-                        .beginObject()
-                        .name("binary_data_output")
-                        .value(true)
-                        .endObject();
+                values.put("binary_data_output", true);
             }
+            JsonParameters.writeValues(writer, values);
             writer.endObject();
         }
         parts.addFirst(json.getContents());
         return parts;
     }
 
+    record Response(List<Tensor> outputs, List<Parameter> parameters) {}
+
     /** The first {@code jsonBytes} of {@code body} are JSON. The tensors use memory of {@code body} and {@code arena}. */
-    static List<Tensor> decodeResponse(ByteBuffer body, int jsonBytes, Arena arena) throws IOException {
+    static Response decodeResponse(ByteBuffer body, int jsonBytes, Arena arena) throws IOException {
         ByteBuffer json = body.slice(0, jsonBytes);
         ByteBuffer binary = body.slice(jsonBytes, body.limit() - jsonBytes);
         List<Output> outputs = new ArrayList<>();
-        readOutputs(json, (index, key, reader) -> {
+        JsonParameters parameterReader = new JsonParameters();
+        Map<String, Object> values = new LinkedHashMap<>();
+        readResponse(json, (index, key, reader) -> {
+            if (index == RESPONSE_INDEX) {
+                if (key.equals("parameters")) {
+                    parameterReader.readValues(reader, values);
+                } else {
+                    reader.skipValue();
+                }
+                return;
+            }
             if (index == outputs.size()) {
                 outputs.add(new Output());
             }
-            outputs.get(index).readField(key, reader, arena);
+            outputs.get(index).readField(key, reader, parameterReader, arena);
         });
         for (Output output : outputs) {
             if (output.dataSkipped) {
@@ -138,14 +160,21 @@ final class InferenceMessages {
             }
         }
         List<Tensor> tensors = new ArrayList<>();
+        List<Parameter> parameters = new ArrayList<>();
+        values.forEach((key, value) -> parameters.add(new Parameter(Scope.MESSAGE, "", key, value)));
+        Set<String> names = new HashSet<>();
         for (Output output : outputs) {
-            if (output.binaryBytes >= 0) {
-                output.data = binary.slice(binary.position(), output.binaryBytes);
-                binary.position(binary.position() + output.binaryBytes);
+            if (!names.add(output.name)) {
+                throw new IOException("it has output '" + output.name + "' twice");
             }
-            tensors.add(new Tensor(output.name, DataType.parseName(output.datatype), output.shape, output.data));
+            tensors.add(output.createTensor(binary));
+            output.parameters.forEach(
+                    (key, value) -> parameters.add(new Parameter(Scope.OUTPUT, output.name, key, value)));
         }
-        return tensors;
+        if (binary.hasRemaining()) {
+            throw new IOException(binary.remaining() + " bytes belong to no binary_data_size");
+        }
+        return new Response(tensors, parameters);
     }
 
     /** Returns whether {@code response} has {@code id} near its start; its outputs may be too large to read twice. */
@@ -167,23 +196,37 @@ final class InferenceMessages {
 
     /** The data of a tensor may precede its datatype, and then needs a second pass. */
     private static void readSkippedData(ByteBuffer json, List<Output> outputs, Arena arena) throws IOException {
-        readOutputs(json, (index, key, reader) -> {
-            Output output = outputs.get(index);
-            if (key.equals("data") && output.dataSkipped) {
-                output.readData(reader, arena);
+        readResponse(json, (index, key, reader) -> {
+            if (index != RESPONSE_INDEX && key.equals("data") && outputs.get(index).dataSkipped) {
+                outputs.get(index).readData(reader, arena);
             } else {
                 reader.skipValue();
             }
         });
     }
 
-    private static void readOutputs(ByteBuffer json, FieldReader fieldReader) throws IOException {
+    private static void readResponse(ByteBuffer json, FieldReader fieldReader) throws IOException {
         JsonReader reader = new BoundedJsonReader(json);
         // Python writes NaN and Infinity, which are not JSON.
         reader.setStrictness(Strictness.LENIENT);
-        for (reader.beginObject(); !reader.nextName().equals("outputs"); ) {
-            reader.skipValue();
+        boolean hasOutputs = false;
+        for (reader.beginObject(); reader.hasNext(); ) {
+            String key = reader.nextName();
+            if (!key.equals("outputs")) {
+                fieldReader.readField(RESPONSE_INDEX, key, reader);
+            } else if (hasOutputs) {
+                throw new IOException("it has the key 'outputs' twice");
+            } else {
+                hasOutputs = true;
+                readOutputs(reader, fieldReader);
+            }
         }
+        if (!hasOutputs) {
+            throw new IOException("it has no 'outputs'");
+        }
+    }
+
+    private static void readOutputs(JsonReader reader, FieldReader fieldReader) throws IOException {
         reader.beginArray();
         for (int index = 0; reader.hasNext(); index++) {
             for (reader.beginObject(); reader.hasNext(); ) {
@@ -191,6 +234,7 @@ final class InferenceMessages {
             }
             reader.endObject();
         }
+        reader.endArray();
     }
 
     private interface FieldReader {
@@ -201,7 +245,7 @@ final class InferenceMessages {
         String name = "";
         String datatype = "";
         long[] shape = {};
-        int binaryBytes = -1;
+        final Map<String, Object> parameters = new LinkedHashMap<>();
         ByteBuffer data = ByteBuffer.allocate(0);
         boolean dataSkipped;
 
@@ -210,11 +254,23 @@ final class InferenceMessages {
             dataSkipped = false;
         }
 
-        void readField(String key, JsonReader reader, Arena arena) throws IOException {
+        /** Takes its contents from the position of {@code binary}, if it has them there. */
+        Tensor createTensor(ByteBuffer binary) throws IOException {
+            Object binarySize = parameters.remove("binary_data_size");
+            if (binarySize != null) {
+                if (!(binarySize instanceof Number size) || data.hasRemaining()) {
+                    throw new IOException("output '" + name + "' needs either data or an integer binary_data_size");
+                }
+                data = binary.slice(binary.position(), Math.toIntExact(size.longValue()));
+                binary.position(binary.position() + data.limit());
+            }
+            return new Tensor(name, DataType.parseName(datatype), shape, data);
+        }
+
+        void readField(String key, JsonReader reader, JsonParameters parameterReader, Arena arena) throws IOException {
             switch (reader.peek() == JsonToken.NULL ? "" : key) {
                 case "name" -> name = reader.nextString();
                 case "datatype" -> datatype = reader.nextString();
-                case "binary_data_size" -> binaryBytes = reader.nextInt();
                 case "data" -> {
                     dataSkipped = datatype.isEmpty();
                     if (dataSkipped) {
@@ -231,13 +287,7 @@ final class InferenceMessages {
                     reader.endArray();
                     shape = dimensions.build().toArray();
                 }
-                case "parameters" -> {
-                    for (reader.beginObject(); reader.hasNext(); ) {
-                        String parameter = reader.nextName();
-                        readField(parameter.equals("binary_data_size") ? parameter : "", reader, arena);
-                    }
-                    reader.endObject();
-                }
+                case "parameters" -> parameterReader.readValues(reader, parameters);
                 default -> reader.skipValue();
             }
         }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.runtime;
 
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
 import java.util.List;
 
 /** A loaded model. Every request thread calls it, concurrently. */
@@ -8,11 +9,11 @@ interface Model {
     Signature getSignature();
 
     /**
-     * Computes on the calling thread, and passes the outputs to {@code sink} once: at least those in
-     * {@code outputNames}, or all if that is empty. The inputs match the signature; if
+     * Computes on the calling thread, and passes the outputs to {@code sink} once: at least those
+     * that {@code request} names, or all if it names none. The inputs match the signature; if
      * their values are wrong, it throws {@code InvalidInputException}. It ends as soon as it can once {@code control} is cancelled.
      */
-    void runInference(List<Tensor> inputs, List<String> outputNames, RequestControl control, OutputSink sink);
+    void runInference(TensorBatch request, RequestControl control, OutputSink sink);
 
     /** Returns inputs that match the signature. */
     List<Tensor> createWarmUpInputs();
@@ -28,6 +29,6 @@ interface Model {
 
     /** Receives outputs that are valid only during the call. */
     interface OutputSink {
-        void writeOutputs(List<Tensor> outputs);
+        void writeOutputs(List<Tensor> outputs, byte[] parameterRecords);
     }
 }

@@ -119,13 +119,14 @@ final class ModelChannel implements AutoCloseable {
                 text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)).getBytes(UTF_8));
     }
 
-    void setResultReply(List<Tensor> outputs) {
-        int bodyBytes = TensorBatch.getEncodedSize(outputs);
+    void setResultReply(List<Tensor> outputs, byte[] parameterRecords) {
+        int bodyBytes = TensorBatch.getEncodedSize(outputs) + parameterRecords.length;
         if (bodyBytes > ModelProtocol.MAX_BODY_BYTES) {
             throw new OutputsTooLargeException("the outputs for these inputs have " + bodyBytes
                     + " bytes; the limit is " + ModelProtocol.MAX_BODY_BYTES);
         }
         TensorBatch.encodeTensors(outputs, startFrame(ModelProtocol.RESULT, bodyBytes));
+        reply.put(parameterRecords);
     }
 
     void sendReply() throws IOException {

@@ -154,9 +154,9 @@ public final class ModelMain {
             Model loaded, ByteBuffer batch, RequestControl control, long number, Model.OutputSink sink) {
         control.beginRequest(number, loaded.getSuspension() != ModelProtocol.Suspension.SIGNAL);
         List<Long> checksums = new ArrayList<>(0);
-        Model.OutputSink repetitionSink = outputs -> {
+        Model.OutputSink repetitionSink = (outputs, parameterRecords) -> {
             checksums.add(computeChecksum(outputs));
-            sink.writeOutputs(outputs);
+            sink.writeOutputs(outputs, parameterRecords);
         };
         for (int runCount = 0; runCount < MAX_RUN_COUNT; runCount++) {
             long evictionCount = getEvictionCount();
@@ -190,9 +190,8 @@ public final class ModelMain {
 
     private void runInference(Model loaded, ByteBuffer batch, RequestControl control, Model.OutputSink sink) {
         try {
-            List<String> outputNames = new ArrayList<>(0);
-            List<Tensor> inputs = loaded.getSignature().decodeInputs(batch, outputNames);
-            loaded.runInference(inputs, outputNames, control, sink);
+            loaded.runInference(
+                    loaded.getSignature().decodeRequest(batch, runtime == ModelRuntime.PROCESS), control, sink);
         } finally {
             // A cancelled request has no result, and its thread may be too starved to hold a lock.
             if (!control.isCancelled()) {
@@ -203,7 +202,7 @@ public final class ModelMain {
 
     private void exitIfArchiveChanged() {
         UnpackedArchive files = archive;
-        if (files != null && files.hasChanged()) {
+        if (files != null && files.findChange() != null) {
             System.exit(ModelProtocol.ARTIFACT_CHANGED_STATUS);
         }
     }
@@ -245,7 +244,7 @@ public final class ModelMain {
         RequestControl control = new RequestControl(ThreadIds.getCurrent());
         long startNanos = System.nanoTime();
         try {
-            runRequest(loaded, batch, control, 1, ModelMain::encodeTensors);
+            runRequest(loaded, batch, control, 1, (outputs, _) -> encodeTensors(outputs));
         } catch (InvalidInputException | OperationFailedException e) {
             // A signature does not say which values or sizes are valid, so a sound model may reject these inputs.
             System.err.println("the model rejects its warm-up inputs: " + e.getMessage());

@@ -5,7 +5,9 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -132,9 +134,10 @@ final class OnnxModel implements Model {
     }
 
     @Override
-    public void runInference(
-            List<Tensor> inputs, List<String> requestedNames, RequestControl control, OutputSink sink) {
-        List<String> outputNames = requestedNames.isEmpty() ? signature.listOutputNames() : requestedNames;
+    public void runInference(TensorBatch request, RequestControl control, OutputSink sink) {
+        List<Tensor> inputs = request.tensors();
+        List<String> outputNames =
+                request.outputNames().isEmpty() ? signature.listOutputNames() : request.outputNames();
         OrtLibrary.allocateExceptionState();
         long options = createRunOptions();
         // ONNX Runtime checks for a termination between operators, also within loops.
@@ -168,7 +171,7 @@ final class OnnxModel implements Model {
                     outputs.add(values.readOutput(outputNames.get(index), results[index]));
                 }
             }
-            sink.writeOutputs(outputs);
+            sink.writeOutputs(outputs, ParameterRecords.NONE);
         } finally {
             control.setCancelHandler(null);
             OrtFunction.RELEASE_RUN_OPTIONS.invoke(options);

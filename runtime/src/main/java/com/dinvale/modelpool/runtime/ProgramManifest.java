@@ -8,9 +8,11 @@ import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The {@code modelpool.json} of an artifact of the {@code process} runtime.
@@ -22,6 +24,7 @@ record ProgramManifest(List<String> command, String modelName, Map<String, Strin
     static final int PROTOCOL_VERSION = 1;
 
     static ProgramManifest readManifest(Path file) {
+        Set<String> keys = new HashSet<>();
         int version = 0;
         List<String> command = new ArrayList<>();
         String modelName = "model";
@@ -30,6 +33,9 @@ record ProgramManifest(List<String> command, String modelName, Map<String, Strin
             reader.setStrictness(Strictness.STRICT);
             for (reader.beginObject(); reader.hasNext(); ) {
                 String key = reader.nextName();
+                if (!keys.add(key)) {
+                    throw new InvalidInputException(FILE_NAME + " has the key '" + key + "' twice");
+                }
                 switch (key) {
                     case "protocol_version" -> version = reader.nextInt();
                     case "model" -> modelName = reader.nextString();

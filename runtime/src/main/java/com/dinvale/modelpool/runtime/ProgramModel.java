@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import com.google.gson.JsonPrimitive;
@@ -125,12 +127,12 @@ final class ProgramModel implements Model {
     }
 
     @Override
-    public void runInference(List<Tensor> inputs, List<String> outputNames, RequestControl control, OutputSink sink) {
+    public void runInference(TensorBatch request, RequestControl control, OutputSink sink) {
         try (Arena arena = Arena.ofConfined()) {
             String id = Long.toString(requestCount.incrementAndGet());
-            List<ByteBuffer> body = InferenceMessages.encodeRequest(id, inputs, outputNames, binary, arena);
+            List<ByteBuffer> body = InferenceMessages.encodeRequest(id, request, binary, arena);
             HttpConnection.Response response;
-            long inputBytes = inputs.stream()
+            long inputBytes = request.tensors().stream()
                     .mapToLong(input -> input.getData().remaining())
                     .sum();
             program.addInputs(inputBytes);
@@ -147,7 +149,7 @@ final class ProgramModel implements Model {
             if (response.status() == 200) {
                 program.recordResult();
             }
-            sink.writeOutputs(decodeOutputs(response, arena));
+            writeResult(response, sink, arena);
         } catch (IOException e) {
             control.throwIfCancelled();
             // The gateway must learn that this request was running when the program died.
@@ -218,7 +220,7 @@ final class ProgramModel implements Model {
         }
     }
 
-    private static List<Tensor> decodeOutputs(HttpConnection.Response response, Arena arena) {
+    private static void writeResult(HttpConnection.Response response, OutputSink sink, Arena arena) {
         ByteBuffer body = response.body();
         if (response.status() == 400 || response.status() == 422) {
             throw new InvalidInputException("the model rejects the inputs: " + readError(body));
@@ -227,16 +229,20 @@ final class ProgramModel implements Model {
             throw new OperationFailedException(
                     "the program answers with status " + response.status() + ": " + readError(body));
         }
+        InferenceMessages.Response result;
+        byte[] parameterRecords;
         try {
             String jsonBytes = response.headers().get(JSON_LENGTH_HEADER);
-            return InferenceMessages.decodeResponse(
+            result = InferenceMessages.decodeResponse(
                     body, jsonBytes == null ? body.limit() : Integer.parseInt(jsonBytes), arena);
+            parameterRecords = ParameterRecords.encodeParameters(result.parameters());
         } catch (IOException | RuntimeException e) {
             throw new OperationFailedException(
                     "the program's response is malformed: "
                             + e.toString().lines().findFirst().orElse(""),
                     e);
         }
+        sink.writeOutputs(result.outputs(), parameterRecords);
     }
 
     /** Returns the protocol's {@code error}, or else the start of the body. */

@@ -36,26 +36,32 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
     /** Up to this many surplus tensors are decoded, so that the error can name one. More could exhaust the heap. */
     private static final int MAX_SURPLUS_TENSORS = 256;
 
+    /** A program that declares no inputs, as many servers do by default, gets any. This many fit the heap. */
+    private static final int MAX_UNDECLARED_TENSORS = 1024;
+
     /**
-     * Adds the requested outputs to {@code outputNames}. Throws {@link InvalidInputException} unless the model has those,
-     * and {@code batch} holds each required input once, as declared.
+     * Throws {@link InvalidInputException} unless the model has the requested outputs, and {@code batch} holds each
+     * required input once, as declared. {@code acceptsUndeclared} applies to a signature without inputs.
      */
-    List<Tensor> decodeInputs(ByteBuffer batch, List<String> outputNames) {
+    TensorBatch decodeRequest(ByteBuffer batch, boolean acceptsUndeclared) {
+        boolean acceptsAny = acceptsUndeclared && inputs.isEmpty();
         int tensorCount = batch.remaining() < Integer.BYTES
                 ? 0
                 : batch.slice().order(ByteOrder.LITTLE_ENDIAN).getInt();
-        if (tensorCount > inputs.size() + MAX_SURPLUS_TENSORS) {
+        if (tensorCount > (acceptsAny ? MAX_UNDECLARED_TENSORS : inputs.size() + MAX_SURPLUS_TENSORS)) {
             throw new InvalidInputException(
                     "the request has " + tensorCount + " inputs; the model has " + inputs.size());
         }
-        List<Tensor> tensors = TensorBatch.decodeTensors(batch, outputNames);
-        checkInputs(tensors);
-        for (String name : outputNames) {
+        TensorBatch request = TensorBatch.decodeBatch(batch);
+        if (!acceptsAny) {
+            checkInputs(request.tensors());
+        }
+        for (String name : request.outputNames()) {
             if (!outputs.isEmpty() && !listOutputNames().contains(name)) {
                 throw new InvalidInputException("the model has no output '" + name + "'; it has " + listOutputNames());
             }
         }
-        return tensors;
+        return request;
     }
 
     List<String> listOutputNames() {

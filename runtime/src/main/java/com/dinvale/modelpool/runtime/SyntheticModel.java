@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -92,8 +94,8 @@ final class SyntheticModel implements Model {
 
     /** Hashing the input is part of the compute time. */
     @Override
-    public void runInference(List<Tensor> inputs, List<String> outputNames, RequestControl control, OutputSink sink) {
-        sink.writeOutputs(computeOutputs(inputs));
+    public void runInference(TensorBatch request, RequestControl control, OutputSink sink) {
+        sink.writeOutputs(computeOutputs(request.tensors()), ParameterRecords.NONE);
         if (!header.burn()) {
             control.waitForTimer(header.computeNanos());
             return;

@@ -15,18 +15,23 @@ import java.nio.file.PathMatcher;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The files of a ZIP artifact, in a directory of their own. Only regular files and directories are created, so no name
- * can lead outside. A directory cannot be sealed without privileges, so it is read-only and watched, and {@link
- * #hasChanged} must be checked before every result.
+ * The files of a ZIP artifact, in a directory of their own. Links are created last, so no entry is written through one, and
+ * none may lead outside. A directory cannot be sealed without privileges, so it is read-only and watched, and {@link
+ * #findChange} must be checked before every result.
  */
 public final class UnpackedArchive {
     /** The index of this many entries fits the heap of a model process. */
@@ -41,6 +46,8 @@ public final class UnpackedArchive {
     private static final Set<PosixFilePermission> READ_AND_EXECUTE = PosixFilePermissions.fromString("r-x------");
 
     private final Path directory;
+    private final int[] modes;
+    private final boolean hasSlashes;
     private final WriteDetection writeDetection;
     private final ArchiveVerifier verifier;
 
@@ -70,9 +77,14 @@ public final class UnpackedArchive {
                     .mapToLong(entry -> entry.getSize() + DISK_BLOCK_BYTES)
                     .sum();
             this.directory = Files.createDirectories(directory).toRealPath();
-            for (Iterator<? extends ZipEntry> entries = zip.stream().iterator(); entries.hasNext(); ) {
-                extractEntry(zip, entries.next());
-            }
+            modes = ZipModes.readModes(archive, zip.size());
+            hasSlashes = zip.stream().anyMatch(entry -> entry.getName().contains("/"));
+            visitEntries(zip, (entry, path, type) -> extractEntry(zip, entry, path, type));
+            visitEntries(zip, (entry, path, type) -> {
+                if (type == ZipModes.LINK) {
+                    Files.createSymbolicLink(path, ArchiveLinks.readTarget(zip, entry));
+                }
+            });
             protectFiles();
             writeDetection = WriteDetection.selectMethod(
                     directory.resolveSibling("write-probe"), hasProgram && Capabilities.canOverrideFileModes());
@@ -104,35 +116,52 @@ public final class UnpackedArchive {
         }
     }
 
-    /** Some Windows tools separate names with backslashes. */
-    private static String getName(ZipEntry entry) {
-        return entry.getName().replace('\\', '/');
+    private interface EntryVisitor {
+        /** {@code type} is one of the types of {@link ZipModes}. */
+        void visitEntry(ZipEntry entry, Path path, int type) throws IOException;
     }
 
-    private static boolean isFile(ZipEntry entry) {
-        return !getName(entry).endsWith("/");
-    }
-
-    private Path resolveEntry(ZipEntry entry) {
-        Path path = directory.resolve(getName(entry)).normalize();
-        if (!path.startsWith(directory)) {
-            throw new InvalidInputException("the archive's entry '" + entry.getName() + "' lies outside its directory");
-        }
-        return path;
-    }
-
-    private void extractEntry(ZipFile zip, ZipEntry entry) throws IOException {
-        Path path = resolveEntry(entry);
-        try {
-            Files.createDirectories(isFile(entry) ? path.getParent() : path);
-            if (isFile(entry)) {
-                try (InputStream input = zip.getInputStream(entry);
-                        OutputStream output = Files.newOutputStream(path, CREATE_NEW)) {
-                    copyBytes(entry, input, output);
-                }
+    private void visitEntries(ZipFile zip, EntryVisitor visitor) throws IOException {
+        Iterator<? extends ZipEntry> entries = zip.stream().iterator();
+        for (int mode : modes) {
+            ZipEntry entry = entries.next();
+            // Some Windows tools separate names with backslashes, which on Unix are part of a name.
+            String name =
+                    mode != 0 && hasSlashes ? entry.getName() : entry.getName().replace('\\', '/');
+            Path path = directory.resolve(name).normalize();
+            if (!path.startsWith(directory)) {
+                throw new InvalidInputException(
+                        "the archive's entry '" + entry.getName() + "' lies outside its directory");
             }
-        } catch (FileAlreadyExistsException e) {
-            throw new InvalidInputException("the archive's entry '" + entry.getName() + "' collides with another", e);
+            try {
+                visitor.visitEntry(entry, path, name.endsWith("/") ? ZipModes.DIRECTORY : selectType(entry, mode));
+            } catch (FileAlreadyExistsException e) {
+                throw new InvalidInputException(
+                        "the archive's entry '" + entry.getName() + "' collides with another", e);
+            }
+        }
+    }
+
+    /** Info-ZIP stores what it has read from a pipe with the pipe's mode, so contents make a regular file of any type. */
+    private static int selectType(ZipEntry entry, int mode) {
+        int type = mode & ZipModes.TYPE_MASK;
+        if (type == ZipModes.LINK || (type == ZipModes.DIRECTORY && entry.getSize() == 0)) {
+            return type;
+        }
+        if (type != 0 && type != ZipModes.REGULAR_FILE && entry.getSize() == 0) {
+            throw new InvalidInputException("the archive's entry '" + entry.getName()
+                    + "' is a device, a pipe or a socket; expected a regular file, a directory or a symbolic link");
+        }
+        return ZipModes.REGULAR_FILE;
+    }
+
+    private static void extractEntry(ZipFile zip, ZipEntry entry, Path path, int type) throws IOException {
+        Files.createDirectories(type == ZipModes.DIRECTORY ? path : path.getParent());
+        if (type == ZipModes.REGULAR_FILE) {
+            try (InputStream input = zip.getInputStream(entry);
+                    OutputStream output = Files.newOutputStream(path, CREATE_NEW)) {
+                copyBytes(entry, input, output);
+            }
         }
     }
 
@@ -155,7 +184,8 @@ public final class UnpackedArchive {
     }
 
     private void protectFiles() throws IOException {
-        try (Stream<Path> paths = Files.walk(directory)) {
+        try (Stream<Path> paths =
+                Files.find(directory, Integer.MAX_VALUE, (_, attributes) -> !attributes.isSymbolicLink())) {
             for (Iterator<Path> iterator = paths.iterator(); iterator.hasNext(); ) {
                 Files.setPosixFilePermissions(iterator.next(), READ_AND_EXECUTE);
             }
@@ -164,29 +194,30 @@ public final class UnpackedArchive {
 
     /** Finds what changed before the watch began. */
     private void checkContents(ZipFile zip) throws IOException {
-
-        for (Iterator<? extends ZipEntry> entries =
-                        zip.stream().filter(UnpackedArchive::isFile).iterator();
-                entries.hasNext(); ) {
-            ZipEntry entry = entries.next();
-            if (verifier.addFile(resolveEntry(entry)) != entry.getCrc()) {
+        visitEntries(zip, (entry, path, type) -> {
+            if (type == ZipModes.LINK) {
+                ArchiveLinks.checkLink(directory, path);
+                verifier.addLink(path, ArchiveLinks.readTarget(zip, entry));
+            } else if (type == ZipModes.REGULAR_FILE && verifier.addFile(path) != entry.getCrc()) {
                 throw new ZipException("entry '" + entry.getName() + "' does not match its checksum");
             }
-        }
-        if (!verifier.hasExpectedFileCount()) {
-            throw new OperationFailedException("a file was added to the unpacked artifact");
+        });
+        if (!verifier.hasExpectedEntries()) {
+            throw new OperationFailedException("a file or link of the unpacked artifact was added or replaced");
         }
     }
 
     /**
      * Returns the file that matches the first of {@code globs} that any file matches. It must be the only match at the top
      * of the archive, or else in the directories there. Hidden files, such as the metadata that macOS adds, never match.
+     * Links to one file are one match.
      */
     Path findFile(String... globs) throws IOException {
-        List<Path> files;
-        try (Stream<Path> paths = Files.find(directory, 2, (_, attributes) -> attributes.isRegularFile())) {
-            files = paths.filter(path -> !path.toFile().isHidden()).toList();
-        }
+        List<Path> files = listChildren(directory)
+                .flatMap(child -> Files.isDirectory(child) ? listChildren(child) : Stream.of(child))
+                .filter(path -> Files.isRegularFile(path) && !path.toFile().isHidden())
+                .sorted(Comparator.comparing(Files::isSymbolicLink))
+                .toList();
         List<Path> matches = List.of();
         for (int index = 0; index < globs.length && matches.isEmpty(); index++) {
             PathMatcher matcher = directory.getFileSystem().getPathMatcher("glob:" + globs[index]);
@@ -197,12 +228,20 @@ public final class UnpackedArchive {
         List<Path> topMatches = matches.stream()
                 .filter(path -> directory.equals(path.getParent()))
                 .toList();
-        List<Path> candidates = topMatches.isEmpty() ? matches : topMatches;
+        Map<Path, Path> candidates = new HashMap<>();
+        for (Path match : topMatches.isEmpty() ? matches : topMatches) {
+            candidates.putIfAbsent(match.toRealPath(), match);
+        }
         if (candidates.size() != 1) {
             throw new InvalidInputException("the archive has " + candidates.size() + " files called "
                     + String.join(" or ", globs) + " at its top or in a directory there; expected 1");
         }
-        return candidates.getFirst();
+        return candidates.values().iterator().next();
+    }
+
+    private static Stream<Path> listChildren(Path parent) {
+        return Stream.of(Objects.requireNonNullElse(parent.toFile().listFiles(), new File[0]))
+                .map(File::toPath);
     }
 
     /** Must follow the model's load. */
@@ -220,8 +259,10 @@ public final class UnpackedArchive {
         return verifier.sumMappedBytes();
     }
 
-    boolean hasChanged() {
-        return verifier.hasChanged();
+    /** Returns how a file has changed, or null if none has. */
+    @Nullable
+    String findChange() {
+        return verifier.findChange();
     }
 
     long getEvictionCount() {

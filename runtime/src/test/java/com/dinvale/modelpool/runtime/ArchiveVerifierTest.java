@@ -31,7 +31,7 @@ class ArchiveVerifierTest {
             verifier.addFile(Files.setLastModifiedTime(Files.createFile(files.resolve(name)), UNPACK_TIME));
         }
 
-        assertThat(verifier.hasExpectedFileCount()).isTrue();
+        assertThat(verifier.hasExpectedEntries()).isTrue();
     }
 
     @ParameterizedTest
@@ -48,7 +48,7 @@ class ArchiveVerifierTest {
             verifier.finishLoad();
             Path link = Files.createLink(directory.resolve("link"), file);
             Files.setPosixFilePermissions(link, PosixFilePermissions.fromString("rw-------"));
-            assertThat(verifier.hasChanged()).isFalse();
+            assertThat(verifier.findChange()).isNull();
 
             // The clock of a file system may advance only every few milliseconds.
             Object changeTime = Files.getAttribute(link, "unix:ctime");
@@ -59,7 +59,7 @@ class ArchiveVerifierTest {
                 Files.setLastModifiedTime(link, UNPACK_TIME);
             }
 
-            assertThat(verifier.hasChanged()).isTrue();
+            assertThat(verifier.findChange()).isNotNull();
         }
     }
 
@@ -73,11 +73,11 @@ class ArchiveVerifierTest {
             verifier.addFile(file);
             verifier.beginLoad(true);
             verifier.finishLoad();
-            assertThat(verifier.hasChanged()).isFalse();
+            assertThat(verifier.findChange()).isNull();
 
             page.put(UTF_8.encode("appended"));
 
-            assertThat(verifier.hasChanged()).isTrue();
+            assertThat(verifier.findChange()).isNotNull();
         }
     }
 }

@@ -17,6 +17,8 @@ import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.api.tensor.Parameter;
+import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.dinvale.modelpool.artifact.VerifiedImage;
@@ -49,7 +51,7 @@ import java.util.function.LongFunction;
 final class WorkerFixture implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    record Reply(WorkerMessage message, List<Tensor> outputs) {}
+    record Reply(WorkerMessage message, List<Tensor> outputs, List<Parameter> parameters) {}
 
     final List<ReplicaFailure> failures = new CopyOnWriteArrayList<>();
     final CpuIsolation isolation;
@@ -127,8 +129,11 @@ final class WorkerFixture implements AutoCloseable {
 
     private void onMessage(WorkerMessage message, ByteBuf payload) {
         List<Tensor> outputs = List.of();
+        List<Parameter> parameters = List.of();
         if (payload != null) {
-            outputs = TensorBatch.decodeTensors(ByteBuffer.wrap(ByteBufUtil.getBytes(payload)));
+            TensorBatch batch = TensorBatch.decodeBatch(ByteBuffer.wrap(ByteBufUtil.getBytes(payload)));
+            outputs = batch.tensors();
+            parameters = ParameterRecords.decodeParameters(batch.parameterRecords());
             payload.release();
         }
         // The ids of the absent bodies are 0.
@@ -136,7 +141,7 @@ final class WorkerFixture implements AutoCloseable {
                 + message.getRefused().getAttemptId()
                 + message.getProbeReply().getProbeId());
         if (reply != null) {
-            reply.complete(new Reply(message, outputs));
+            reply.complete(new Reply(message, outputs, parameters));
         }
     }
 
@@ -244,9 +249,14 @@ final class WorkerFixture implements AutoCloseable {
 
     /** The request is stopped after {@code timeout}. */
     CompletableFuture<Reply> sendRequest(String name, Duration timeout, Tensor... inputs) {
-        ByteBuffer batch = ByteBuffer.allocateDirect(TensorBatch.getEncodedSize(List.of(inputs)));
+        return sendRequest(name, timeout, ParameterRecords.NONE, inputs);
+    }
+
+    /** {@code trailer} has the names of the requested outputs, and parameter records. */
+    CompletableFuture<Reply> sendRequest(String name, Duration timeout, byte[] trailer, Tensor... inputs) {
+        ByteBuffer batch = ByteBuffer.allocateDirect(TensorBatch.getEncodedSize(List.of(inputs)) + trailer.length);
         TensorBatch.encodeTensors(List.of(inputs), batch);
-        lastInput = Unpooled.wrappedBuffer(batch.flip());
+        lastInput = Unpooled.wrappedBuffer(batch.put(trailer).flip());
         return sendMessage(
                 id -> GatewayMessage.newBuilder()
                         .setDispatch(Dispatch.newBuilder()

@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The encoding of a request's inputs or outputs between gateway, worker and model process. It uses only the JDK, so
@@ -16,12 +17,20 @@ import java.util.List;
  *
  * <p>Little-endian: a 4-byte tensor count, then for each tensor a 2-byte name length, the UTF-8 name, a 1-byte datatype,
  * a 1-byte rank, a 4-byte size per dimension, a 4-byte content length and the contents. Inputs may be
- * followed by the names of the requested outputs, each with its 2-byte length.
+ * followed by the names of the requested outputs, each with its 2-byte length. {@link ParameterRecords} end the batch.
+ *
+ * @param outputNames empty for all outputs, and in a result
+ * @param parameterRecords still encoded, because only programs read them
  */
-public final class TensorBatch {
+public record TensorBatch(List<Tensor> tensors, List<String> outputNames, ByteBuffer parameterRecords) {
     private static final DataType[] DATA_TYPES = DataType.values();
 
-    private TensorBatch() {}
+    /**
+     * Where the records of an encoded batch start. An absent part starts where the next one does, or at the end.
+     *
+     * @param requestIdIndex also the size of what identifies an input: the same input with another id crashes a model too
+     */
+    public record Layout(int parametersIndex, int requestIdIndex) {}
 
     public static int getEncodedSize(List<Tensor> tensors) {
         int size = Integer.BYTES;
@@ -74,11 +83,12 @@ public final class TensorBatch {
 
     /** Returns tensors that share the remaining bytes of {@code encoded}. */
     public static List<Tensor> decodeTensors(ByteBuffer encoded) {
-        return decodeTensors(encoded, new ArrayList<>(0));
+        return decodeBatch(encoded).tensors;
     }
 
-    /** Also adds the names of the requested outputs, if any, to {@code outputNames}. */
-    public static List<Tensor> decodeTensors(ByteBuffer encoded, List<String> outputNames) {
+    /** The result shares the remaining bytes of {@code encoded}. */
+    public static TensorBatch decodeBatch(ByteBuffer encoded) {
+        List<String> outputNames = new ArrayList<>(0);
         ByteBuffer source = encoded.slice().order(ByteOrder.LITTLE_ENDIAN);
         List<Tensor> tensors = new ArrayList<>(1);
         try {
@@ -93,17 +103,63 @@ public final class TensorBatch {
                 tensors.add(new Tensor(name, dataType, shape, source.slice(source.position(), byteCount)));
                 source.position(source.position() + byteCount);
             }
-            while (source.hasRemaining()) {
+            while (source.hasRemaining() && !isAtRecord(source)) {
                 outputNames.add(readName(source));
             }
         } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
             throw new InvalidInputException(
                     "tensor batch of " + source.limit() + " bytes is malformed at offset " + source.position(), e);
         }
-        return tensors;
+        return new TensorBatch(tensors, outputNames, source.slice());
     }
 
-    private static String readName(ByteBuffer source) {
+    private static boolean isAtRecord(ByteBuffer source) {
+        return source.getShort(source.position()) != 0
+                && source.get(source.position() + Short.BYTES) == ParameterRecords.MARKER;
+    }
+
+    /**
+     * Reads only the headers of a batch of {@code byteCount} bytes. One that is malformed has no records.
+     *
+     * @param byteReader returns the byte at an offset
+     */
+    public static Layout findLayout(int byteCount, IntUnaryOperator byteReader) {
+        long index = Integer.BYTES;
+        for (long count = readUnsigned(byteReader, byteCount, 0, Integer.BYTES);
+                count > 0 && index < byteCount;
+                count--) {
+            index += Short.BYTES + readUnsigned(byteReader, byteCount, index, Short.BYTES) + 1;
+            index += 1 + Integer.BYTES * readUnsigned(byteReader, byteCount, index, 1);
+            index += Integer.BYTES + readUnsigned(byteReader, byteCount, index, Integer.BYTES);
+        }
+        int parametersIndex = byteCount;
+        while (index < byteCount) {
+            long length = readUnsigned(byteReader, byteCount, index, Short.BYTES);
+            long markerIndex = index + Short.BYTES;
+            if (length > 0 && (byte) readUnsigned(byteReader, byteCount, markerIndex, 1) == ParameterRecords.MARKER) {
+                parametersIndex = Math.min(parametersIndex, (int) index);
+                if (readUnsigned(byteReader, byteCount, markerIndex + 1, 1) == ParameterRecords.REQUEST_ID) {
+                    return new Layout(parametersIndex, (int) index);
+                }
+            }
+            index = markerIndex + length;
+        }
+        return new Layout(parametersIndex, byteCount);
+    }
+
+    /** Returns {@code byteCount} for a number that ends beyond the batch, which moves an index past its end. */
+    private static long readUnsigned(IntUnaryOperator byteReader, int byteCount, long index, int width) {
+        if (index + width > byteCount) {
+            return byteCount;
+        }
+        long value = 0;
+        for (int offset = width - 1; offset >= 0; offset--) {
+            value = value << Byte.SIZE | (byteReader.applyAsInt((int) index + offset) & 0xff);
+        }
+        return value;
+    }
+
+    static String readName(ByteBuffer source) {
         byte[] name = new byte[Short.toUnsignedInt(source.getShort())];
         source.get(name);
         return new String(name, UTF_8);

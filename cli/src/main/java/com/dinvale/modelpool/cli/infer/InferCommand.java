@@ -80,7 +80,7 @@ public final class InferCommand implements Callable<Integer> {
                 case InferenceReply.Result result -> {
                     ByteBuf json = Unpooled.buffer();
                     codec.setTrace(result.getTrace());
-                    codec.encodeResult(result.digest(), result.outputs(), json);
+                    codec.encodeResult(result.digest(), result.outputs(), result.listParameters(), json);
                     System.out.writeBytes(ByteBufUtil.getBytes(json.writeByte('\n')));
                     System.out.flush();
                 }

@@ -2,6 +2,8 @@ package com.dinvale.modelpool.cli.infer;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.tensor.Parameter;
+import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.dinvale.modelpool.client.InferenceRequest;
@@ -16,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
@@ -40,15 +41,18 @@ final class InputFiles {
             throw new InvalidInputException(file + ": " + e.getMessage(), e);
         }
         try {
-            List<String> outputNames = new ArrayList<>();
-            List<Tensor> inputs = TensorBatch.decodeTensors(ByteBuffer.wrap(ByteBufUtil.getBytes(batch)), outputNames);
+            TensorBatch inputs = TensorBatch.decodeBatch(ByteBuffer.wrap(ByteBufUtil.getBytes(batch)));
+            List<Parameter> parameters = ParameterRecords.decodeParameters(inputs.parameterRecords()).stream()
+                    .filter(parameter -> !parameter.key().equals(Parameter.REQUEST_ID))
+                    .toList();
             return new InferenceRequest(
                     codec.getModelName(),
                     codec.getModelVersion(),
                     codec.getRequestId(),
-                    inputs,
-                    outputNames,
-                    Collections.min(List.of(maxTimeout, Duration.ofNanos(codec.getTimeoutNanos()))));
+                    inputs.tensors(),
+                    inputs.outputNames(),
+                    Collections.min(List.of(maxTimeout, Duration.ofNanos(codec.getTimeoutNanos()))),
+                    parameters);
         } finally {
             batch.release();
         }

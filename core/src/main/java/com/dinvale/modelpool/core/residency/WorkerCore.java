@@ -196,6 +196,7 @@ public final class WorkerCore<P> {
                 .keySet()
                 .retainAll(replicas.stream().map(ReplicaStatus::getModel).toList());
         endpoint.publishTable(ReplicaTable.newBuilder()
+                .setReadsParameters(true)
                 .setWorkerId(workerId)
                 .setClusterId(policy.getPolicy().getClusterId())
                 .setPolicyRevision(policy.getRevision())

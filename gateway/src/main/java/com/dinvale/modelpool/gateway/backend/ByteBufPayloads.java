@@ -8,7 +8,7 @@ import io.netty.buffer.ByteBuf;
 public interface ByteBufPayloads extends PayloadHost<ByteBuf> {
     @Override
     default int getPayloadBytes(ByteBuf payload) {
-        return payload.readableBytes();
+        return PayloadChecksums.countInputBytes(payload);
     }
 
     @Override

@@ -8,11 +8,13 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.dinvale.modelpool.core.routing.WorkerChannel;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
 import com.dinvale.modelpool.transport.link.LinkProtocol;
+import com.dinvale.modelpool.transport.link.PayloadChecksums;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.collection.LongObjectHashMap;
@@ -63,6 +65,8 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
     private final long channelId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     private final LongObjectMap<String> modelsByInlineAttempt = new LongObjectHashMap<>();
     private final Map<Priority, PayloadLink> payloadLinks = new EnumMap<>(Priority.class);
+    private boolean workerReadsParameters;
+    private boolean parameterLossLogged;
 
     /** {@code receiver} gets the replies that arrive on payload links, and {@code lossListener} the attempts that are lost with one. */
     DispatchChannel(
@@ -112,6 +116,26 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
 
     @Override
     public void send(GatewayMessage message, ByteBuf payload) {
+        if (workerReadsParameters) {
+            sendDispatch(message, payload);
+            return;
+        }
+        Dispatch dispatch = message.getDispatch();
+        TensorBatch.Layout layout = PayloadChecksums.findLayout(payload);
+        if (layout.parametersIndex() < layout.requestIdIndex()
+                && dispatch.getRuntime().equals("process")) {
+            // The program would answer with its defaults. After the loss, the call tries another replica.
+            if (!parameterLossLogged) {
+                parameterLossLogged = true;
+                LOG.warn("the worker at {} gets no request with parameters for a program; upgrade it", address);
+            }
+            context.transport().getLoop().execute(() -> lossListener.accept(dispatch.getAttemptId()));
+        } else {
+            sendDispatch(message, payload.slice(payload.readerIndex(), layout.parametersIndex()));
+        }
+    }
+
+    private void sendDispatch(GatewayMessage message, ByteBuf payload) {
         Dispatch dispatch = message.getDispatch();
         if (payload.readableBytes() <= MAX_INLINE_BYTES
                 && !context.largeResultModels().contains(dispatch.getModel())) {
@@ -133,6 +157,7 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
             context.largeResultModels().add(model);
         }
         if (message.hasReplicaTable()) {
+            workerReadsParameters = message.getReplicaTable().getReadsParameters();
             for (ReplicaStatus replica : message.getReplicaTable().getReplicasList()) {
                 // No critical request waits for a handshake. The other links are dialled by their first request.
                 if (findPriority(replica.getModel()) == Priority.CRITICAL) {

@@ -150,6 +150,7 @@ final class WarmUpPool implements RouterHost<ByteBuf>, ByteBufPayloads {
         public void onOpened(Link<WorkerMessage> opened) {
             link = opened;
             ReplicaTable.Builder table = ReplicaTable.newBuilder()
+                    .setReadsParameters(true)
                     .setWorkerId(workerId)
                     .setPolicyRevision(1)
                     .setSlotCount(SLOT_COUNT);

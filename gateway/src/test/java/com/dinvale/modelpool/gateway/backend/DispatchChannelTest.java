@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.api.proto.Probe;
+import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.transport.*;
 import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
@@ -226,6 +227,33 @@ class DispatchChannelTest {
         assertThat(received).extracting(GatewayMessage::getChannelId).containsOnly(channelId);
         assertThat(gatewayLoop.callAndWait(() -> channel.join().getTransferredBytes(1)))
                 .isGreaterThan(LARGE.length);
+    }
+
+    @Test
+    void workerOfThePreviousReleaseGetsNoRecordsAndNoProgramRequestWithParameters() throws Exception {
+        byte[] inputs = new byte[Integer.BYTES];
+        byte[] id = ParameterRecords.encodeRequestId("id");
+        byte[] parameters = ParameterRecords.encodeRefusal("any record but the id");
+        sendBatch(1, "process", inputs, id);
+        sendBatch(2, "onnx", inputs, parameters, id);
+        sendBatch(3, "process", inputs, parameters, id);
+
+        assertThat(ByteBufUtil.getBytes(requests.take().payload())).isEqualTo(inputs);
+        assertThat(ByteBufUtil.getBytes(requests.take().payload())).isEqualTo(inputs);
+        assertThat(lostAttemptIds.take()).isEqualTo(3);
+
+        workerMainLink.send(WorkerMessage.newBuilder()
+                .setReplicaTable(ReplicaTable.newBuilder().setReadsParameters(true))
+                .build());
+        results.take();
+        sendBatch(4, "process", inputs, parameters, id);
+        assertThat(requests.take().payload()).isEqualTo(Unpooled.wrappedBuffer(inputs, parameters, id));
+    }
+
+    private void sendBatch(long attemptId, String runtime, byte[]... parts) {
+        GatewayMessage.Builder message = createDispatch(attemptId, "bulk").toBuilder();
+        message.getDispatchBuilder().setRuntime(runtime);
+        gatewayLoop.execute(() -> channel.join().send(message.build(), Unpooled.wrappedBuffer(parts)));
     }
 
     private Security createSecurity(NodeRole role) {

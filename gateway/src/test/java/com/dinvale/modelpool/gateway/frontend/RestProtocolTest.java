@@ -71,7 +71,8 @@ class RestProtocolTest {
                 .isTrue();
         assertThat(result).isEqualTo(JsonMapper.shared().readTree("""
                 {"model_name": "echo", "model_version": "DIGEST", "id": "r\\"1", "parameters":
-                 {"digest": "DIGEST", "worker": "worker-7", "attempts": 2, "queue_us": 3, "model_us": 40000},
+                 {"digest": "DIGEST", "worker": "worker-7", "attempts": 2, "queue_us": 3, "model_us": 40000,
+                  "other": [1], "modelpool_request_id": "r\\"1"},
                  "outputs": [{"name": "a", "datatype": "INT8", "shape": [2, 2], "data": [1, 2, 3, -4]},
                              {"name": "b", "datatype": "FP32", "shape": [3], "data": [0.5, "NaN", "-Infinity"]}]}""".replace("DIGEST", FrontendFixture.DIGEST)));
         assertThat(response.headers().firstValue("content-type")).contains("application/json");

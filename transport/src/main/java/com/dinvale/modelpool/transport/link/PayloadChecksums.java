@@ -1,16 +1,27 @@
 package com.dinvale.modelpool.transport.link;
 
+import com.dinvale.modelpool.api.tensor.TensorBatch;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
-/** The checksum by which gateways and workers recognize an input. */
+/** The checksum by which gateways and workers recognize an input. It leaves out the caller's id. */
 public final class PayloadChecksums {
     private PayloadChecksums() {}
 
+    public static TensorBatch.Layout findLayout(ByteBuf payload) {
+        return TensorBatch.findLayout(
+                payload.readableBytes(), offset -> payload.getByte(payload.readerIndex() + offset));
+    }
+
+    /** Returns how many bytes {@link #computeChecksum} covers. */
+    public static int countInputBytes(ByteBuf payload) {
+        return findLayout(payload).requestIdIndex();
+    }
+
     public static long computeChecksum(ByteBuf payload) {
         CRC32C checksum = new CRC32C();
-        for (ByteBuffer buffer : payload.nioBuffers()) {
+        for (ByteBuffer buffer : payload.nioBuffers(payload.readerIndex(), countInputBytes(payload))) {
             checksum.update(buffer);
         }
         return checksum.getValue();

@@ -15,7 +15,7 @@ final class RequestInput {
     /** Takes ownership of {@code contents}. */
     RequestInput(ByteBuf contents) {
         this.contents = contents;
-        byteCount = contents.readableBytes();
+        byteCount = PayloadChecksums.countInputBytes(contents);
     }
 
     /** The caller must release the result. */

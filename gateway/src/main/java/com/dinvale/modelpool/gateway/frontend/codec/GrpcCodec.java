@@ -16,13 +16,18 @@ import com.dinvale.modelpool.api.proto.inference.ModelInferRequest.InferRequeste
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse.InferOutputTensor;
 import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.GrpcParameters;
+import com.dinvale.modelpool.api.tensor.Parameter;
+import com.dinvale.modelpool.api.tensor.Parameter.Scope;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** {@code ModelInferRequest} and {@code ModelInferResponse}. A result is typed or raw as its request was. */
@@ -87,7 +92,7 @@ public final class GrpcCodec extends RequestCodec {
                 case ModelInferRequest.MODEL_VERSION_FIELD_NUMBER -> version = request.getMessage();
                 case ModelInferRequest.PARAMETERS_FIELD_NUMBER -> {
                     if (request.getValueLength() <= MAX_TIMEOUT_ENTRY_BYTES) {
-                        readTimeout(new Parameter(request.getMessage()));
+                        readTimeout(new MapEntry(request.getMessage()));
                     }
                 }
                 case ModelInferRequest.INPUTS_FIELD_NUMBER -> {
@@ -106,19 +111,33 @@ public final class GrpcCodec extends RequestCodec {
     }
 
     /** An entry of a map of parameters. */
-    private static final class Parameter {
+    private static final class MapEntry {
         String key = "";
 
         @Nullable
         ProtoReader value;
 
-        Parameter(ProtoReader entry) {
+        int valueIndex;
+        int valueBytes;
+
+        MapEntry(ProtoReader entry) {
             while (entry.readField()) {
                 if (entry.getFieldNumber() == MAP_KEY) {
                     key = entry.getText("parameters");
                 } else if (entry.getFieldNumber() == MAP_VALUE) {
                     value = entry.getMessage();
+                    valueIndex = entry.getValueIndex();
+                    valueBytes = entry.getValueLength();
                 }
+            }
+        }
+
+        Object decodeValue(ByteBuf body) {
+            try {
+                return GrpcParameters.decodeValue(
+                        key, InferParameter.parseFrom(body.nioBuffer(valueIndex, valueBytes)));
+            } catch (InvalidProtocolBufferException e) {
+                throw new InvalidInputException("parameter '" + key + "' is malformed: " + e.getMessage(), e);
             }
         }
 
@@ -152,7 +171,6 @@ public final class GrpcCodec extends RequestCodec {
                             shape[shape.length - 1] = sizes.readVarint();
                         }
                     }
-                    case InferInputTensor.PARAMETERS_FIELD_NUMBER -> new Parameter(input.getMessage()).checkSupported();
                     case InferInputTensor.CONTENTS_FIELD_NUMBER -> contents = input.getMessage();
                     default -> {}
                 }
@@ -160,7 +178,7 @@ public final class GrpcCodec extends RequestCodec {
         }
     }
 
-    private void readTimeout(Parameter parameter) {
+    private void readTimeout(MapEntry parameter) {
         ProtoReader value = parameter.value;
         while (parameter.key.equals("timeout") && value != null && value.readField()) {
             switch (value.getFieldNumber()) {
@@ -178,12 +196,12 @@ public final class GrpcCodec extends RequestCodec {
         for (ProtoReader request = new ProtoReader(body, 0, body.writerIndex()); request.readField(); ) {
             switch (request.getFieldNumber()) {
                 case ModelInferRequest.ID_FIELD_NUMBER -> requestId = request.getText("id");
-                case ModelInferRequest.PARAMETERS_FIELD_NUMBER -> new Parameter(request.getMessage()).checkSupported();
+                case ModelInferRequest.PARAMETERS_FIELD_NUMBER -> readParameter(body, request, Scope.MESSAGE, "");
                 case ModelInferRequest.INPUTS_FIELD_NUMBER -> {
                     Limits.checkTensorCount("inputs", inputs.size());
                     inputs.add(request.getMessage());
                 }
-                case ModelInferRequest.OUTPUTS_FIELD_NUMBER -> readRequestedOutput(request.getMessage());
+                case ModelInferRequest.OUTPUTS_FIELD_NUMBER -> readRequestedOutput(body, request);
                 case ModelInferRequest.RAW_INPUT_CONTENTS_FIELD_NUMBER -> rawCount++;
                 default -> {}
             }
@@ -195,20 +213,43 @@ public final class GrpcCodec extends RequestCodec {
         }
         ProtoReader rawContents = new ProtoReader(body, 0, body.writerIndex());
         for (ProtoReader input : inputs) {
-            readInput(body, new Input(input), rawContents, batch);
+            Input head = new Input(input.duplicate());
+            readParameters(body, input, InferInputTensor.PARAMETERS_FIELD_NUMBER, Scope.INPUT, head.name);
+            readInput(body, head, rawContents, batch);
         }
     }
 
-    private void readRequestedOutput(ProtoReader output) {
+    private void readRequestedOutput(ByteBuf body, ProtoReader field) {
         String name = "";
-        while (output.readField()) {
+        for (ProtoReader output = field.getMessage(); output.readField(); ) {
             if (output.getFieldNumber() == InferRequestedOutputTensor.NAME_FIELD_NUMBER) {
                 name = output.getText("outputs.name");
-            } else if (output.getFieldNumber() == InferRequestedOutputTensor.PARAMETERS_FIELD_NUMBER) {
-                new Parameter(output.getMessage()).checkSupported();
             }
         }
+        readParameters(
+                body, field.getMessage(), InferRequestedOutputTensor.PARAMETERS_FIELD_NUMBER, Scope.OUTPUT, name);
         addRequestedOutput(name);
+    }
+
+    /** This is a second pass over {@code tensor}, because its name may follow its parameters. */
+    private void readParameters(ByteBuf body, ProtoReader tensor, int fieldNumber, Scope scope, String tensorName) {
+        while (tensor.readField()) {
+            if (tensor.getFieldNumber() == fieldNumber) {
+                readParameter(body, tensor, scope, tensorName);
+            }
+        }
+    }
+
+    private void readParameter(ByteBuf body, ProtoReader field, Scope scope, String tensorName) {
+        MapEntry entry = new MapEntry(field.getMessage());
+        entry.checkSupported();
+        if (isForModel(scope, entry.key)) {
+            // The field's header counts, so that the number of empty entries is bounded too.
+            parameterBytes += TEXT_HEADER_BYTES + field.getValueLength();
+            if (areParametersWithinLimit()) {
+                addParameter(scope, tensorName, entry.key, () -> entry.decodeValue(body));
+            }
+        }
     }
 
     private void readInput(ByteBuf body, Input input, ProtoReader rawContents, InputBatch batch) {
@@ -281,7 +322,7 @@ public final class GrpcCodec extends RequestCodec {
     }
 
     @Override
-    void writeOutputs(String digest, List<Tensor> outputs, ByteBuf target) {
+    void writeOutputs(String digest, List<Tensor> outputs, List<Parameter> parameters, ByteBuf target) {
         ProtoWriter.writeText(target, ModelInferResponse.MODEL_NAME_FIELD_NUMBER, modelName);
         ProtoWriter.writeText(target, ModelInferResponse.MODEL_VERSION_FIELD_NUMBER, digest);
         ProtoWriter.writeText(target, ModelInferResponse.ID_FIELD_NUMBER, requestId);
@@ -291,6 +332,10 @@ public final class GrpcCodec extends RequestCodec {
         writeParameter(target, RequestTrace.GATEWAY_MICROS, trace.gatewayMicros());
         writeParameter(target, RequestTrace.QUEUE_MICROS, trace.queueMicros());
         writeParameter(target, RequestTrace.MODEL_MICROS, trace.modelMicros());
+        writeValues(
+                target,
+                ModelInferResponse.PARAMETERS_FIELD_NUMBER,
+                Parameter.selectValues(parameters, Scope.MESSAGE, ""));
 
         boolean typed = !raw && outputs.stream().allMatch(output -> getContentsField(output.getDataType()) != 0);
         for (Tensor output : outputs) {
@@ -303,6 +348,10 @@ public final class GrpcCodec extends RequestCodec {
             for (long dimension : output.getShape()) {
                 ProtoWriter.writeVarint(target.writeByte(InferOutputTensor.SHAPE_FIELD_NUMBER << 3), dimension);
             }
+            writeValues(
+                    target,
+                    InferOutputTensor.PARAMETERS_FIELD_NUMBER,
+                    Parameter.selectValues(parameters, Scope.OUTPUT, output.getName()));
             if (typed) {
                 int contentsIndex = ProtoWriter.startField(target, InferOutputTensor.CONTENTS_FIELD_NUMBER);
                 writeContents(output.getDataType(), output.getData(), target);
@@ -315,6 +364,18 @@ public final class GrpcCodec extends RequestCodec {
                     target,
                     ModelInferResponse.RAW_OUTPUT_CONTENTS_FIELD_NUMBER,
                     outputs.get(index).getData());
+        }
+    }
+
+    private static void writeValues(ByteBuf target, int fieldNumber, Map<String, Object> values) {
+        for (Map.Entry<String, Object> entry : values.entrySet()) {
+            int entryIndex = ProtoWriter.startField(target, fieldNumber);
+            ProtoWriter.writeText(target, MAP_KEY, entry.getKey());
+            writeBytes(
+                    target,
+                    MAP_VALUE,
+                    ByteBuffer.wrap(GrpcParameters.encodeValue(entry.getValue()).toByteArray()));
+            ProtoWriter.endField(target, entryIndex);
         }
     }
 

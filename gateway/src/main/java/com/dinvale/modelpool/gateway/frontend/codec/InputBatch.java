@@ -61,8 +61,8 @@ final class InputBatch implements AutoCloseable {
         checkSize(batchBytes);
     }
 
-    /** Returns the batch with the encoded {@code outputNames}, which the caller must release. */
-    ByteBuf assemble(byte[] outputNames) {
+    /** Returns the batch with the {@code trailer} of output names and records, which the caller must release. */
+    ByteBuf assemble(byte[] trailer) {
         if (batchBytes > Limits.INLINE_BYTES && batchBytes > bodyBytes / 2) {
             // One heap component would make the TLS handler copy the whole batch to direct memory.
             CompositeByteBuf batch = allocator.compositeDirectBuffer(Integer.MAX_VALUE);
@@ -73,14 +73,14 @@ final class InputBatch implements AutoCloseable {
                         copyToDirectBuffer(entry.header()),
                         entry.source().retainedSlice(entry.index(), entry.length()));
             }
-            return batch.addComponent(true, copyToDirectBuffer(outputNames));
+            return batch.addComponent(true, copyToDirectBuffer(trailer));
         }
         ByteBuf batch =
-                allocator.directBuffer((int) batchBytes + outputNames.length).writeIntLE(entries.size());
+                allocator.directBuffer((int) batchBytes + trailer.length).writeIntLE(entries.size());
         for (Entry entry : entries.values()) {
             batch.writeBytes(entry.header()).writeBytes(entry.source(), entry.index(), entry.length());
         }
-        return batch.writeBytes(outputNames);
+        return batch.writeBytes(trailer);
     }
 
     private ByteBuf copyToDirectBuffer(byte[] bytes) {

@@ -6,6 +6,8 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.TensorSpec;
 import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Parameter;
+import com.dinvale.modelpool.api.tensor.Parameter.Scope;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
@@ -15,7 +17,9 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -26,6 +30,7 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
@@ -96,6 +101,9 @@ public final class JsonCodec extends RequestCodec {
     private long tensorHeadBytes;
 
     private boolean tensorHeadsDiscarded;
+    /** The first pass only measures the parameters for the model, so that a waiting request holds none on the heap. */
+    private boolean readsParameterValues;
+
     private boolean binaryByDefault;
     private int resultJsonBytes = WHOLE_BODY;
 
@@ -139,7 +147,8 @@ public final class JsonCodec extends RequestCodec {
                 countBytesElements(input.shape);
             }
         }
-        if (tensorHeadBytes > MAX_KEPT_HEAD_BYTES) {
+        readsParameterValues = parameterBytes > 0 && areParametersWithinLimit();
+        if (tensorHeadBytes > MAX_KEPT_HEAD_BYTES || readsParameterValues) {
             discardTensorHeads();
         }
     }
@@ -227,10 +236,13 @@ public final class JsonCodec extends RequestCodec {
     }
 
     private void readRequest(JsonParser parser) {
+        parameterBytes = 0;
         for (String key = readKey(parser); key != null; key = readKey(parser)) {
             switch (key) {
                 case "id" -> requestId = readText(parser, key);
-                case "parameters" -> readParameters(parser);
+                case "parameters" ->
+                    addParameters(
+                            Scope.MESSAGE, "", readParameters(parser, Scope.MESSAGE, name -> readOption(parser, name)));
                 case "inputs" -> {
                     checkToken(parser, JsonToken.START_ARRAY, "'inputs' must be an array");
                     while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -249,27 +261,46 @@ public final class JsonCodec extends RequestCodec {
         }
     }
 
-    private void readParameters(JsonParser parser) {
-        checkToken(parser, JsonToken.START_OBJECT, "'parameters' must be an object");
-        for (String key = readKey(parser); key != null; key = readKey(parser)) {
-            switch (key) {
-                case "timeout" ->
-                    setTimeoutMicros(parser.currentToken() == JsonToken.VALUE_NUMBER_INT ? parser.getLongValue() : -1);
-                case "binary_data_output" -> binaryByDefault = readFlag(parser, key);
-                default -> skipParameter(parser, key);
-            }
+    private void readOption(JsonParser parser, String key) {
+        switch (key) {
+            case "timeout" ->
+                setTimeoutMicros(parser.currentToken() == JsonToken.VALUE_NUMBER_INT ? parser.getLongValue() : -1);
+            case "binary_data_output" -> binaryByDefault = readFlag(parser, key);
+            default -> {}
         }
     }
 
-    /** Reads an object of parameters, and runs {@code reader} at the value of {@code name}. */
-    private static void readParameter(JsonParser parser, String name, Runnable reader) {
+    /** Returns the parameters for the model, and passes each other key to {@code optionReader} at its value. */
+    private Map<String, Object> readParameters(JsonParser parser, Scope scope, Consumer<String> optionReader) {
         checkToken(parser, JsonToken.START_OBJECT, "'parameters' must be an object");
+        Map<String, Object> values = new LinkedHashMap<>();
+        long startOffset = getTokenOffset(parser);
+        boolean hasModelParameter = false;
         for (String key = readKey(parser); key != null; key = readKey(parser)) {
-            if (key.equals(name)) {
-                reader.run();
+            if (!isForModel(scope, key)) {
+                optionReader.accept(key);
+                skipParameter(parser, key);
+                continue;
             }
-            skipParameter(parser, key);
+            hasModelParameter = true;
+            if (readsParameterValues) {
+                values.put(key, JsonParameters.readValue(parser));
+            } else {
+                parser.skipChildren();
+            }
         }
+        parameterBytes += hasModelParameter ? getTokenOffset(parser) - startOffset : 0;
+        return values;
+    }
+
+    /** The parser counts characters instead of bytes in a body that is not UTF-8. */
+    private static long getTokenOffset(JsonParser parser) {
+        TokenStreamLocation location = parser.currentTokenLocation();
+        return Math.max(location.getByteOffset(), location.getCharOffset());
+    }
+
+    private void addParameters(Scope scope, String tensorName, Map<String, Object> values) {
+        values.forEach((key, value) -> addParameter(scope, tensorName, key, () -> value));
     }
 
     private static void skipParameter(JsonParser parser, String key) {
@@ -289,6 +320,7 @@ public final class JsonCodec extends RequestCodec {
     private Input readInput(JsonParser parser) {
         checkToken(parser, JsonToken.START_OBJECT, "each entry of 'inputs' must be an object");
         Input input = new Input();
+        Map<String, Object> parameters = new LinkedHashMap<>();
         for (String key = readKey(parser); key != null; key = readKey(parser)) {
             switch (key) {
                 case "name" -> input.name = readText(parser, key);
@@ -303,8 +335,11 @@ public final class JsonCodec extends RequestCodec {
                     input.shape = shape;
                 }
                 case "parameters" ->
-                    readParameter(
-                            parser, "binary_data_size", () -> input.binaryBytes = readSize(parser, "binary_data_size"));
+                    parameters.putAll(readParameters(parser, Scope.INPUT, name -> {
+                        if (name.equals("binary_data_size")) {
+                            input.binaryBytes = readSize(parser, name);
+                        }
+                    }));
                 case "data" -> {
                     checkToken(parser, JsonToken.START_ARRAY, "'data' must be an array");
                     input.hasData = true;
@@ -313,6 +348,7 @@ public final class JsonCodec extends RequestCodec {
                 default -> parser.skipChildren();
             }
         }
+        addParameters(Scope.INPUT, input.name, parameters);
         countTensorHead(input.name, input.shape == null ? 0 : input.shape.length);
         return input;
     }
@@ -321,18 +357,22 @@ public final class JsonCodec extends RequestCodec {
         checkToken(parser, JsonToken.START_OBJECT, "each entry of 'outputs' must be an object");
         String name = "";
         List<Boolean> binaryFlags = new ArrayList<>(1);
+        Map<String, Object> parameters = new LinkedHashMap<>();
         for (String key = readKey(parser); key != null; key = readKey(parser)) {
             switch (key) {
                 case "name" -> name = readText(parser, key);
                 case "parameters" ->
-                    readParameter(parser, "binary_data", () -> {
-                        binaryFlags.clear();
-                        binaryFlags.add(readFlag(parser, "binary_data"));
-                    });
+                    parameters.putAll(readParameters(parser, Scope.OUTPUT, option -> {
+                        if (option.equals("binary_data")) {
+                            binaryFlags.clear();
+                            binaryFlags.add(readFlag(parser, option));
+                        }
+                    }));
                 default -> parser.skipChildren();
             }
         }
         int index = addRequestedOutput(name);
+        addParameters(Scope.OUTPUT, name, parameters);
         countTensorHead(name, 0);
         if (!binaryFlags.isEmpty()) {
             flaggedOutputs.set(index);
@@ -454,7 +494,7 @@ public final class JsonCodec extends RequestCodec {
     }
 
     @Override
-    void writeOutputs(String digest, List<Tensor> outputs, ByteBuf target) {
+    void writeOutputs(String digest, List<Tensor> outputs, List<Parameter> parameters, ByteBuf target) {
         int startIndex = target.writerIndex();
         try (JsonGenerator json = createGenerator(target)) {
             json.writeStartObject()
@@ -469,8 +509,9 @@ public final class JsonCodec extends RequestCodec {
                     .writeNumberProperty(RequestTrace.ATTEMPTS, trace.attemptCount())
                     .writeNumberProperty(RequestTrace.GATEWAY_MICROS, trace.gatewayMicros())
                     .writeNumberProperty(RequestTrace.QUEUE_MICROS, trace.queueMicros())
-                    .writeNumberProperty(RequestTrace.MODEL_MICROS, trace.modelMicros())
-                    .writeEndObject();
+                    .writeNumberProperty(RequestTrace.MODEL_MICROS, trace.modelMicros());
+            JsonParameters.writeValues(json, Parameter.selectValues(parameters, Scope.MESSAGE, ""));
+            json.writeEndObject();
             json.writeArrayPropertyStart("outputs");
             for (int index = 0; index < outputs.size(); index++) {
                 Tensor output = outputs.get(index);
@@ -479,11 +520,15 @@ public final class JsonCodec extends RequestCodec {
                         .writeStringProperty("name", output.getName())
                         .writeStringProperty("datatype", output.getDataType().name());
                 json.writeName("shape").writeArray(shape, 0, shape.length);
+                Map<String, Object> values = Parameter.selectValues(parameters, Scope.OUTPUT, output.getName());
                 if (isBinary(index)) {
-                    json.writeObjectPropertyStart("parameters")
-                            .writeNumberProperty("binary_data_size", output.getByteCount())
-                            .writeEndObject();
-                } else {
+                    values.put("binary_data_size", (long) output.getByteCount());
+                }
+                if (!values.isEmpty()) {
+                    JsonParameters.writeValues(json.writeObjectPropertyStart("parameters"), values);
+                    json.writeEndObject();
+                }
+                if (!isBinary(index)) {
                     JsonElements.writeArray(json.writeName("data"), output);
                 }
                 json.writeEndObject();

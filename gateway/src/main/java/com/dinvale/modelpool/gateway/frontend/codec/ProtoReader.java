@@ -28,6 +28,11 @@ final class ProtoReader {
         this.endIndex = endIndex;
     }
 
+    /** Returns an independent reader of the remaining fields. */
+    ProtoReader duplicate() {
+        return new ProtoReader(buffer, index, endIndex);
+    }
+
     /** Moves to the next field; returns false at the end of the message. */
     boolean readField() {
         if (!hasRemaining()) {

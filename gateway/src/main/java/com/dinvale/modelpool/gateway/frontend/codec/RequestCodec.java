@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.tensor.Parameter;
+import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +44,15 @@ public abstract class RequestCodec {
             "shared_memory_region",
             "shared_memory_byte_size",
             "shared_memory_offset");
+
+    /** A result has the pool's values for these keys, whatever its program returns. */
+    private static final Set<String> POOL_RESULT_KEYS = Set.of(
+            "digest",
+            RequestTrace.WORKER,
+            RequestTrace.ATTEMPTS,
+            RequestTrace.GATEWAY_MICROS,
+            RequestTrace.QUEUE_MICROS,
+            RequestTrace.MODEL_MICROS);
 
     private static final byte[] ALL_OUTPUTS = {};
     private static final int MAX_CONTIGUOUS_REPLY_BYTES = 2 << 20;
@@ -68,6 +81,15 @@ public abstract class RequestCodec {
 
     /** The names of the requested outputs once the inputs are decoded, as in a {@link TensorBatch}. */
     private ByteBuf outputNames = Unpooled.EMPTY_BUFFER;
+
+    /** The parameters for the model, only during {@link #decodeInputs}. */
+    private final List<Parameter> parameters = new ArrayList<>(0);
+
+    /** The size, as sent, of the parameters for the model. */
+    long parameterBytes;
+
+    /** Why the parameters cannot be passed on. Only a model that reads parameters refuses the request for that. */
+    private @Nullable InvalidInputException parameterError;
 
     /** Takes the model's name and version from the first bytes of a body, if they are there and not known yet. */
     public void peekHead(ByteBuf prefix) {}
@@ -115,9 +137,60 @@ public abstract class RequestCodec {
             outputNames = names.length <= MAX_HEAP_NAME_BYTES
                     ? Unpooled.wrappedBuffer(names)
                     : allocator.directBuffer(names.length).writeBytes(names);
-            return batch.assemble(names);
+            return batch.assemble(appendRecords(names));
         } finally {
+            parameters.clear();
             discardTensorHeads();
+        }
+    }
+
+    private byte[] appendRecords(byte[] names) {
+        if (parameterBytes == 0 && requestId.isEmpty()) {
+            return names;
+        }
+        byte[] records = encodeParameters();
+        byte[] id = ParameterRecords.encodeRequestId(requestId);
+        return ByteBuffer.allocate(names.length + records.length + id.length)
+                .put(names)
+                .put(records)
+                .put(id)
+                .array();
+    }
+
+    private byte[] encodeParameters() {
+        try {
+            if (parameterError != null) {
+                throw parameterError;
+            }
+            if (!areParametersWithinLimit()) {
+                throw ParameterRecords.createSizeError();
+            }
+            return ParameterRecords.encodeParameters(parameters);
+        } catch (InvalidInputException e) {
+            return ParameterRecords.encodeRefusal(String.valueOf(e.getMessage()));
+        }
+    }
+
+    final boolean areParametersWithinLimit() {
+        return parameterBytes <= ParameterRecords.MAX_BYTES;
+    }
+
+    /** Returns false for a parameter that the pool itself interprets. */
+    static boolean isForModel(Parameter.Scope scope, String key) {
+        return !(scope == Parameter.Scope.MESSAGE && key.equals("timeout"))
+                && !Parameter.ENCODING_KEYS.contains(key)
+                && !UNSUPPORTED_PARAMETERS.contains(key);
+    }
+
+    /** {@code value} may throw {@link InvalidInputException}. */
+    final void addParameter(Parameter.Scope scope, String tensorName, String key, Supplier<Object> value) {
+        try {
+            if (key.equals(Parameter.REQUEST_ID)) {
+                throw new InvalidInputException("parameter '" + key + "' is reserved for the request's 'id'");
+            }
+            parameters.add(new Parameter(scope, tensorName, key, value.get()));
+        } catch (InvalidInputException e) {
+            parameterError = e;
         }
     }
 
@@ -150,10 +223,14 @@ public abstract class RequestCodec {
                 : allocator.directBuffer(batchBytes).writeBytes(batch);
         ByteBuf reply = Unpooled.EMPTY_BUFFER;
         try {
-            List<Tensor> outputs = decodeOutputs(contiguous);
+            TensorBatch outputs = decodeOutputs(contiguous);
             reply = createReplyBuffer(
                     allocator, Math.min(prefixBytes + batchBytes + ENVELOPE_BYTES, Limits.MAX_REPLY_BYTES));
-            encodeResult(digest, outputs, reply.writerIndex(prefixBytes));
+            encodeResult(
+                    digest,
+                    outputs.tensors(),
+                    ParameterRecords.decodeParameters(outputs.parameterRecords()),
+                    reply.writerIndex(prefixBytes));
             return reply.retain();
         } catch (IndexOutOfBoundsException e) {
             throw new TooLargeException(
@@ -179,18 +256,22 @@ public abstract class RequestCodec {
         }.capacity(initialBytes);
     }
 
-    private static List<Tensor> decodeOutputs(ByteBuf batch) {
+    private static TensorBatch decodeOutputs(ByteBuf batch) {
         try {
-            return TensorBatch.decodeTensors(batch.nioBuffer());
+            return TensorBatch.decodeBatch(batch.nioBuffer());
         } catch (InvalidInputException e) {
             throw new IllegalStateException("the model's outputs are malformed: " + e.getMessage(), e);
         }
     }
 
     /** Appends the body of the response, with the requested ones of {@code outputs}, to {@code target}. */
-    public final void encodeResult(String digest, List<Tensor> outputs, ByteBuf target) {
+    public final void encodeResult(
+            String digest, List<Tensor> outputs, List<Parameter> modelParameters, ByteBuf target) {
+        List<Parameter> resultParameters = modelParameters.isEmpty()
+                ? modelParameters
+                : modelParameters.stream().filter(RequestCodec::isForCaller).toList();
         if (!outputNames.isReadable()) {
-            writeOutputs(digest, outputs, target);
+            writeOutputs(digest, outputs, resultParameters, target);
             return;
         }
         Map<String, Tensor> outputsByName = new LinkedHashMap<>();
@@ -207,7 +288,12 @@ public abstract class RequestCodec {
             }
             selected.add(output);
         }
-        writeOutputs(digest, selected, target);
+        writeOutputs(digest, selected, resultParameters, target);
+    }
+
+    private static boolean isForCaller(Parameter parameter) {
+        return !Parameter.ENCODING_KEYS.contains(parameter.key())
+                && !(parameter.scope() == Parameter.Scope.MESSAGE && POOL_RESULT_KEYS.contains(parameter.key()));
     }
 
     /** Frees what {@link #decodeInputs} has kept for the result. */
@@ -217,7 +303,7 @@ public abstract class RequestCodec {
         discardTensorHeads();
     }
 
-    abstract void writeOutputs(String digest, List<Tensor> outputs, ByteBuf target);
+    abstract void writeOutputs(String digest, List<Tensor> outputs, List<Parameter> parameters, ByteBuf target);
 
     /** Returns the index that the output has in the result. */
     final int addRequestedOutput(String name) {

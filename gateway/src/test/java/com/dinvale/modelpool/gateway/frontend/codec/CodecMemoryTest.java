@@ -119,7 +119,7 @@ class CodecMemoryTest {
         ByteBuf reply = Unpooled.buffer(32 << 20);
         JsonCodec codec = readHead(createBody("{}"));
         long startBytes = THREADS.getCurrentThreadAllocatedBytes();
-        codec.encodeResult("digest", outputs, reply);
+        codec.encodeResult("digest", outputs, List.of(), reply);
         assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8 << 20);
         assertThat(JsonMapper.shared()
                         .readTree(reply.toString(UTF_8))

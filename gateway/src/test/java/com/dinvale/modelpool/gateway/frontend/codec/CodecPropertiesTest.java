@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.inference.InferParameter;
 import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
 import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import io.netty.buffer.ByteBuf;
@@ -17,6 +18,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -91,7 +93,7 @@ class CodecPropertiesTest {
 
     private static byte[] encodeResult(RequestCodec codec, List<Tensor> tensors) {
         ByteBuf result = Unpooled.buffer();
-        codec.encodeResult("digest", tensors, result);
+        codec.encodeResult("digest", tensors, List.of(), result);
         return ByteBufUtil.getBytes(result);
     }
 
@@ -123,7 +125,9 @@ class CodecPropertiesTest {
     private static byte[] createJsonRequest(List<Tensor> tensors) {
         String result = new String(encodeResult(createJsonCodec(), tensors), UTF_8);
         assertThat(JsonMapper.shared().readTree(result).path("outputs").size()).isEqualTo(tensors.size());
-        return result.replace("\"outputs\":", "\"inputs\":").getBytes(UTF_8);
+        return result.replaceFirst("\"parameters\":", "\"unknown\":")
+                .replace("\"outputs\":", "\"inputs\":")
+                .getBytes(UTF_8);
     }
 
     private static JsonCodec createJsonCodec() {
@@ -134,7 +138,8 @@ class CodecPropertiesTest {
     void grpcPreservesTypedAndRawTensors(@ForAll long seed, @ForAll boolean raw) throws IOException {
         List<Tensor> tensors = createTensors(new Random(seed), raw);
         assertThat(decodeRequest(new GrpcCodec(), createGrpcRequest(tensors, raw)))
-                .isEqualTo(encodeBatch(tensors));
+                .isEqualTo(ByteBufUtil.getBytes(
+                        Unpooled.wrappedBuffer(encodeBatch(tensors), ParameterRecords.encodeRequestId("id"))));
     }
 
     @Property(tries = 500, seed = "2")
@@ -202,9 +207,11 @@ class CodecPropertiesTest {
                 assertThat(e.getMessage()).isNotBlank();
                 continue;
             }
-            List<String> outputNames = new ArrayList<>();
-            byte[] inputs = encodeBatch(TensorBatch.decodeTensors(ByteBuffer.wrap(batch), outputNames));
-            assertThat(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(inputs, TensorBatch.encodeOutputNames(outputNames))))
+            TensorBatch decoded = TensorBatch.decodeBatch(ByteBuffer.wrap(batch));
+            assertThat(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(
+                            ByteBuffer.wrap(encodeBatch(decoded.tensors())),
+                            ByteBuffer.wrap(TensorBatch.encodeOutputNames(decoded.outputNames())),
+                            decoded.parameterRecords().order(ByteOrder.BIG_ENDIAN))))
                     .isEqualTo(batch);
         }
     }
