@@ -212,7 +212,8 @@ final class LeaderTerm implements LeaderContext, StateWriter {
             PolicyLineage.extendLineage(command.getPolicyUpdateBuilder().getPolicyBuilder(), segmentId, false);
         }
         long startNanos = loop.getNanos();
-        return trackOperation(member.commitCommand(command.setTerm(raftTerm).setTracksRollouts(true)))
+        return trackOperation(
+                        member.commitCommand(state.completeCommand(command).setTerm(raftTerm)))
                 .handle((_, failure) -> {
                     if (failure != null && !hasAppliedSuccessor(command)) {
                         throw new CompletionException(failure);

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
@@ -113,6 +114,12 @@ final class SessionRegistry {
     private String getRefusal(NodeConnection connection) {
         NodeHello hello = connection.getHello();
         PolicySnapshot policy = publisher.getPolicy();
+        if (hello.hasWorker()
+                ? !hello.getWorker().getDistinguishesVersions()
+                : hello.getGateway().getPoolSchemaVersion() < ModelSchema.MIN_VERSION) {
+            return "the node runs a release before 0.4.0, which these controllers do not support; restart it with the"
+                    + " controllers' release. For an upgrade without an outage, upgrade every node to 0.4.0 first";
+        }
         if (!hello.getClusterId().isEmpty()
                 && !hello.getClusterId().equals(policy.getPolicy().getClusterId())) {
             return "the node belongs to cluster " + hello.getClusterId() + ", and the controllers to cluster "

@@ -253,7 +253,7 @@ class MemberChangeTest {
                         public NodeHello createHello() {
                             return NodeHello.newBuilder()
                                     .setNodeId("worker")
-                                    .setWorker(WorkerSpec.getDefaultInstance())
+                                    .setWorker(WorkerSpec.newBuilder().setDistinguishesVersions(true))
                                     .build();
                         }
 

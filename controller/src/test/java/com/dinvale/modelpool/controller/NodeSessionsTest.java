@@ -1,12 +1,12 @@
 package com.dinvale.modelpool.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.GatewaySpec;
@@ -42,6 +42,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** One controller in this process, and nodes that only follow the policy over real sockets. */
@@ -59,6 +61,7 @@ class NodeSessionsTest {
     private int httpPort;
     private int linkPort;
     private int dialCount;
+    private boolean supportedRelease = true;
     private String workerAddress = HOST + ":1";
     private NodeRole role = NodeRole.GATEWAY;
     /** The revision that a peer gives each gateway right after its hello. */
@@ -177,6 +180,18 @@ class NodeSessionsTest {
         assertThat(worker.refusal).contains("[]:1", "--advertise-host");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"WORKER", "GATEWAY"})
+    void refusesANodeOfAnUnsupportedRelease(NodeRole nodeRole) throws Exception {
+        role = nodeRole;
+        supportedRelease = false;
+
+        Node node = new Node("old", 1, "", 0);
+
+        waitUntil(() -> node.closed || node.revision > 0);
+        assertThat(node.refusal).contains("a release before 0.4.0");
+    }
+
     @Test
     void newSessionOfTheSameProcessReplacesTheOldOne() throws Exception {
         Node first = new Node("node", 1, "", 0);
@@ -184,17 +199,6 @@ class NodeSessionsTest {
         Node second = new Node("node", 1, "", 0);
         waitUntil(() -> second.revision > 0 && first.closed);
         assertThat(second.closed).isFalse();
-    }
-
-    @Test
-    void newSettingWaitsForEveryGateway() throws Exception {
-        Node gateway = new Node("old-gateway", 1, "", 0);
-        waitUntil(() -> gateway.revision > 0);
-        String pool = "{'models':[{'name':'a','approved_digests':[],'quota':{'rate':1},'max_request_size':9}]}"
-                .replace('\'', '"');
-
-        assertThatThrownBy(() -> sendRequest("PUT", "/v1/pool?prune&dry_run", pool))
-                .hasMessageContaining("old-gateway runs an older release");
     }
 
     /** Gives the first model {@code rate}, and returns the revision. */
@@ -251,8 +255,11 @@ class NodeSessionsTest {
                     .setIncarnation(incarnation)
                     .setClusterId(clusterId);
             hello = (role == NodeRole.WORKER
-                            ? builder.setWorker(WorkerSpec.newBuilder().setLinkAddress(workerAddress))
-                            : builder.setGateway(GatewaySpec.getDefaultInstance()))
+                            ? builder.setWorker(WorkerSpec.newBuilder()
+                                    .setLinkAddress(workerAddress)
+                                    .setDistinguishesVersions(supportedRelease))
+                            : builder.setGateway(GatewaySpec.newBuilder()
+                                    .setPoolSchemaVersion(supportedRelease ? ModelSchema.MIN_VERSION : 0)))
                     .build();
             dialController();
         }

@@ -18,7 +18,6 @@ import com.dinvale.modelpool.core.leader.LeaderHost;
 import com.dinvale.modelpool.core.lease.LeaseAuthority;
 import com.dinvale.modelpool.core.lease.PolicyLog;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
-import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import java.util.*;
 import java.util.ArrayDeque;
@@ -240,15 +239,15 @@ final class Leader implements PolicyLog, LeaderHost {
     }
 
     @Override
-    public RolloutLedger getRollouts() {
-        return state.rollouts();
+    public boolean hasUnmigratedRollouts() {
+        return false;
     }
 
     @Override
     public void commitRollouts(List<RolloutProposal> proposals, Runnable onEnded) {
         queueWrite(
                 () -> {
-                    StateCommand.Builder command = state.rollouts().createCommand(proposals, state.policy());
+                    StateCommand.Builder command = state.createProgressCommand(proposals);
                     return command == null ? null : command.build();
                 },
                 _ -> onEnded.run());
@@ -338,7 +337,10 @@ final class Leader implements PolicyLog, LeaderHost {
         if (closed) {
             return;
         }
-        world.log.submitCommand(this, command, committed -> {
+        StateCommand completed = command == null
+                ? null
+                : state.completeCommand(command.toBuilder()).build();
+        world.log.submitCommand(this, completed, committed -> {
             if (committed == null) {
                 close();
             } else if (!closed) {

@@ -30,11 +30,18 @@ final class PinnedReplicaChecker {
     private final Map<String, PendingChanges> pendingByWorker = new HashMap<>();
 
     /** Evictions on an earlier link. They may or may not have happened, so they are judged in the stricter way. */
-    private final Map<String, Set<String>> uncertainEvictions = new HashMap<>();
+    private final Map<String, Set<Version>> uncertainEvictions = new HashMap<>();
+
+    /** A worker can hold two replicas of one digest while its memory changes. */
+    private record Version(String digest, long memoryBytes) {}
+
+    private static Version getVersion(ReplicaStatus replica) {
+        return new Version(replica.getDigest(), replica.getMemoryBytes());
+    }
 
     private static final class PendingChanges {
-        final Set<String> evictedDigests = new HashSet<>();
-        final Set<String> unpinnedDigests = new HashSet<>();
+        final Set<Version> evictedVersions = new HashSet<>();
+        final Set<Version> unpinnedVersions = new HashSet<>();
         long lastSequence;
     }
 
@@ -45,7 +52,7 @@ final class PinnedReplicaChecker {
     void recordNewSession(String workerId) {
         uncertainEvictions
                 .computeIfAbsent(workerId, _ -> new HashSet<>())
-                .addAll(getPendingChanges(workerId).evictedDigests);
+                .addAll(getPendingChanges(workerId).evictedVersions);
         pendingByWorker.remove(workerId);
     }
 
@@ -70,12 +77,13 @@ final class PinnedReplicaChecker {
         for (DesiredReplica replica : assignment.getReplicasList()) {
             if (replica.getReplicaClass() != ReplicaClass.PINNED) {
                 checkUnpin(workerId, replica, state, workers);
-                pending.unpinnedDigests.add(replica.getDigest());
+                pending.unpinnedVersions.add(new Version(replica.getDigest(), replica.getMemoryBytes()));
             }
         }
         for (Eviction eviction : assignment.getEvictionsList()) {
-            boolean pinned = isPinned(workerId, eviction.getDigest());
-            pending.evictedDigests.add(eviction.getDigest());
+            Version version = new Version(eviction.getDigest(), eviction.getMemoryBytes());
+            boolean pinned = isPinned(workerId, version);
+            pending.evictedVersions.add(version);
             ModelPolicy model = policy.findModel(eviction.getModel());
             if (!pinned || model == null || policy.findApproval(eviction.getModel(), eviction.getDigest()) == null) {
                 continue;
@@ -105,9 +113,9 @@ final class PinnedReplicaChecker {
         ModelPolicy model = state.policy().findModel(replica.getModel());
         if (model != null
                 && model.getApprovedCount() == 1
-                && RolloutRecords.listServing(state.rollouts().getRecord(model)).stream()
+                && RolloutRecords.listServing(RolloutRecords.getRecord(model)).stream()
                         .anyMatch(version -> version.getMemoryBytes() == replica.getMemoryBytes())
-                && isPinned(workerId, digest)
+                && isPinned(workerId, new Version(digest, replica.getMemoryBytes()))
                 && countRemainingReplicas(model) <= model.getReserveReplicas()
                 && (model.getPriority() == Priority.CRITICAL
                         || state.policy().getPolicy().getModelsList().stream()
@@ -137,11 +145,11 @@ final class PinnedReplicaChecker {
                 && pinned.stream().mapToInt(ReplicaStatus::getExclusiveSlots).sum() >= model.getReserveSlots();
     }
 
-    private boolean isPinned(String workerId, String digest) {
+    private boolean isPinned(String workerId, Version version) {
         return listReadyReplicas(workerId).stream()
                         .anyMatch(replica ->
-                                replica.getDigest().equals(digest) && replica.getReplicaClass() == ReplicaClass.PINNED)
-                && !getPendingChanges(workerId).unpinnedDigests.contains(digest);
+                                getVersion(replica).equals(version) && replica.getReplicaClass() == ReplicaClass.PINNED)
+                && !getPendingChanges(workerId).unpinnedVersions.contains(version);
     }
 
     private long countRemainingReplicas(ModelPolicy model) {
@@ -160,6 +168,7 @@ final class PinnedReplicaChecker {
                         .addEvictions(Eviction.newBuilder()
                                 .setModel(replica.getModel())
                                 .setDigest(replica.getDigest())
+                                .setMemoryBytes(replica.getMemoryBytes())
                                 .setCause(Eviction.Cause.REPLACED))
                         .build())
                 .orElse(assignment);
@@ -168,14 +177,14 @@ final class PinnedReplicaChecker {
     private List<ReplicaStatus> listRemainingReplicas(String workerId) {
         return listReadyReplicas(workerId).stream()
                 .filter(replica ->
-                        !uncertainEvictions.getOrDefault(workerId, Set.of()).contains(replica.getDigest()))
+                        !uncertainEvictions.getOrDefault(workerId, Set.of()).contains(getVersion(replica)))
                 .toList();
     }
 
     private List<ReplicaStatus> listReadyReplicas(String workerId) {
         return replicasByWorker.getOrDefault(workerId, List.of()).stream()
                 .filter(replica -> replica.getState() == ReplicaState.READY
-                        && !getPendingChanges(workerId).evictedDigests.contains(replica.getDigest()))
+                        && !getPendingChanges(workerId).evictedVersions.contains(getVersion(replica)))
                 .toList();
     }
 }

@@ -2,7 +2,6 @@ package com.dinvale.modelpool.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.*;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -77,7 +76,6 @@ class SimulationTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "rollout-completes-without-reports.md", message = "is evicted as REPLACED")
     void rolloutThatCompletesDuringAPartitionEvictsNoPinnedReplicaEarly() {
         assertThat(Simulation.runSeed(6_206_310, PlantedBug.NONE, null).violation())
                 .isNull();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.TrustedAuthorities;
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.GatewaySpec;
 import com.dinvale.modelpool.api.proto.NodeHello;
@@ -75,7 +76,9 @@ class ControllerTlsTest {
                     .isEmpty();
 
             NodeMessage hello = NodeMessage.newBuilder()
-                    .setHello(NodeHello.newBuilder().setNodeId("visitor").setGateway(GatewaySpec.getDefaultInstance()))
+                    .setHello(NodeHello.newBuilder()
+                            .setNodeId("visitor")
+                            .setGateway(GatewaySpec.newBuilder().setPoolSchemaVersion(ModelSchema.VERSION)))
                     .build();
             assertThat(exchangeMessage(LinkProtocol.createControl(), link, Security.LOOPBACK, hello))
                     .isEmpty();

@@ -27,8 +27,11 @@ public final class ModelSchema {
     /** The limit on the body of any inference request, and the upper bound of {@code max_request_size}. */
     public static final int MAX_REQUEST_BYTES = 64 << 20;
 
-    /** Rises with each release that adds a key. */
-    public static final int VERSION = 1;
+    /** Rises with each release that adds a key to the pool file, or a field of the policy that nodes must obey. */
+    public static final int VERSION = 2;
+
+    /** That of release 0.4.0. A node with a lower one is refused. */
+    public static final int MIN_VERSION = 1;
 
     /** A key that releases with a lower {@link #VERSION} than {@code version} may not know. */
     public record AddedKey(String name, int version, Predicate<ModelPolicy> presence) {}

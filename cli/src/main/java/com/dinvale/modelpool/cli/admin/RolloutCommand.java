@@ -44,6 +44,9 @@ public final class RolloutCommand {
         @Option(names = "--approve", description = "Approve the digest in the same change.")
         boolean approve;
 
+        @Option(names = "--reapprove", description = "Approve the digest in the same change, even if it was revoked.")
+        boolean reapprove;
+
         @Option(
                 names = "--percent",
                 paramLabel = "PERCENT",
@@ -58,8 +61,8 @@ public final class RolloutCommand {
             if (percent != null && !(percent >= 0 && percent <= 100)) {
                 throw new InvalidInputException("--percent is " + percent + "; expected a number from 0 to 100");
             }
-            editModels(client, name, "rollout start " + name, false, model -> {
-                if (!approve && !ModelSchema.listDigests(model).contains(digest)) {
+            editModels(client, name, "rollout start " + name, reapprove, model -> {
+                if (!approve && !reapprove && !ModelSchema.listDigests(model).contains(digest)) {
                     throw new InvalidInputException(digest + " is not approved for " + name
                             + "; run 'modelpool approve' first, or add --approve");
                 }

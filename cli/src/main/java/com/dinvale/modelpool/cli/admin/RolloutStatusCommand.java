@@ -75,13 +75,15 @@ final class RolloutStatusCommand extends AdminCommand {
                                         && digest.path("ready").asInt() > 0));
     }
 
-    private static @Nullable String findFailure(JsonNode model) {
+    private @Nullable String findFailure(JsonNode model) {
         String reason = getText(model, "/rollout/reason");
         return switch (getText(model, "/rollout/phase")) {
             case "failed" -> "the model does not serve: " + reason;
             case "halted" ->
                 "the rollout has halted, and the previous version serves: " + reason
                         + "; take the change back with 'modelpool rollout undo'";
+            // The stable version has yet to load, so --wait goes on until the rollout has halted or recovered.
+            case "rolling_back" -> wait ? null : "the rollout is rolling back: " + reason;
             default ->
                 getText(model, "/canary/phase").equals("halted")
                         ? "the canary has halted, and gets no requests: " + getText(model, "/canary/reason")

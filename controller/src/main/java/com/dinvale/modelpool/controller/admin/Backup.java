@@ -52,7 +52,7 @@ record Backup(long epoch, ReplicatedState state) {
 
     /** Returns the models to apply to {@code current}. Throws if the backup itself proves that it needs {@code reapprove}. */
     List<ModelPolicy> selectModels(ReplicatedState current, boolean reapprove) {
-        List<ModelPolicy> models = state.policy().getPolicy().getModelsList();
+        List<ModelPolicy> models = state.migratedPolicy().getPolicy().getModelsList();
         new PoolChange(models, OptionalLong.empty(), true, reapprove)
                 .checkPreconditions(current.policy(), BackupMerge.listRevocations(current, state));
         return models;

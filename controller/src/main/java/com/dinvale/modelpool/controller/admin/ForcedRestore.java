@@ -72,8 +72,7 @@ record ForcedRestore(
             warnings.add("the record of revocations after revision "
                     + stored.policy().getRevision() + " is lost; those digests stay revoked, and need --reapprove");
         }
-        ReplicatedState current = committed ? recovered : dropOutdatedRollouts(stored, recovered);
-        ReplicatedState newest = backup == null ? current : BackupMerge.mergeBackup(current, backup);
+        ReplicatedState newest = backup == null ? recovered : BackupMerge.mergeBackup(recovered, backup);
         warnings.addAll(describeLostTokens(stored, newest));
         ReplicatedState selected = backup == null || keepModels ? newest : restoreModels(newest, backup);
         boolean revoking = selected.message().getRevocationsList().stream()
@@ -94,12 +93,6 @@ record ForcedRestore(
             throw new ChangeRefusedException(cause + ". " + advice + " add --accept-lost-revocations");
         }
         warnings.add(cause + "; check the pool, 'keys list' and 'tokens list'");
-    }
-
-    /** Takes the records from {@code stored}, because {@code recovered} treats all later changes as one that is just being made. */
-    private static ReplicatedState dropOutdatedRollouts(ReplicatedState stored, ReplicatedState recovered) {
-        boolean changed = stored.policy().getRevision() != recovered.policy().getRevision();
-        return recovered.replaceRollouts(stored.rollouts().retainEndedRollouts(changed));
     }
 
     /** A backup of a cluster that neither a log nor a gateway holds may replace only an unused cluster. */
@@ -277,7 +270,7 @@ record ForcedRestore(
     }
 
     private ReplicatedState restoreModels(ReplicatedState newest, ReplicatedState source) {
-        Policy restored = source.policy().getPolicy();
+        Policy restored = source.migratedPolicy().getPolicy();
         try {
             new PoolChange(restored.getModelsList(), OptionalLong.empty(), true, reapprove)
                     .checkPreconditions(newest.policy(), newest.message().getRevocationsList());
@@ -296,9 +289,7 @@ record ForcedRestore(
                 "restore the models of revision " + restored.getRevision());
         return command == null
                 ? newest
-                : newest.applyCommand(
-                        command.addAllRollouts(BackupMerge.listRolloutRecords(newest, source, restored.getModelsList()))
-                                .build());
+                : newest.applyCommand(newest.completeCommand(command).build());
     }
 
     private static String getClusterId(ReplicatedState state) {

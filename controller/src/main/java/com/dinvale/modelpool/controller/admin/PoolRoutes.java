@@ -16,7 +16,6 @@ import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.api.proto.UnacknowledgedChange;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.Author;
-import com.dinvale.modelpool.core.policy.BackupMerge;
 import com.dinvale.modelpool.core.policy.ChangeScope;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
@@ -337,9 +336,6 @@ public final class PoolRoutes {
                             next,
                             request.author(),
                             request.parameters().getOrDefault("summary", "apply"));
-                    if (command != null && change.backup() != null) {
-                        command.addAllRollouts(BackupMerge.listRolloutRecords(state, change.backup(), models));
-                    }
                     if (entry == null) {
                         return null;
                     }

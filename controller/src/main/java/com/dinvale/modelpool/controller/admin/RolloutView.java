@@ -24,12 +24,12 @@ record RolloutView(
     record Version(String digest, String runtime, long memoryBytes, boolean memoryDerived) {}
 
     static RolloutView createView(ReplicatedState state, ModelPolicy model) {
-        RolloutRecord record = state.rollouts().getRecord(model);
+        RolloutRecord record = RolloutRecords.getRecord(model);
         return new RolloutView(
                 state.policy().getRevision(),
                 model.getName(),
                 model.getActiveDigest(),
-                RolloutRecords.getUndoDigest(record, model),
+                RolloutRecords.getUndoDigest(model),
                 convertVersion(RolloutRecords.findUndoTarget(record)),
                 convertVersion(RolloutRecords.findTakeover(record)));
     }

@@ -23,7 +23,7 @@ import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.core.policy.ReserveCheck;
-import com.dinvale.modelpool.core.rollout.RolloutLedger;
+import com.dinvale.modelpool.core.rollout.RolloutCommands;
 import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -59,7 +59,7 @@ public final class PlacementService implements LeaderService {
                 context.getScheduler(),
                 new SplittableRandom(),
                 context.getTerm(),
-                context.getPolicy(),
+                writer.getState().migratedPolicy(),
                 writer.getState().message().getWorkersList(),
                 new Host());
         planner = core.getPlanner();
@@ -75,7 +75,7 @@ public final class PlacementService implements LeaderService {
 
     /** Refuses a change to {@code models} that raises a reserve beyond the live workers' totals, or beyond what can be placed. */
     public void checkReserves(ReplicatedState state, List<ModelPolicy> models) {
-        ReserveCheck.checkReserves(state.policy(), state.rollouts(), models, planner.getLiveWorkers());
+        ReserveCheck.checkReserves(state.migratedPolicy(), models, planner.getLiveWorkers());
         String unplaceable = planner.createInspector().findUnplaceableReserve(models);
         if (unplaceable != null) {
             throw new ReserveCheck.CapacityException(unplaceable);
@@ -123,7 +123,7 @@ public final class PlacementService implements LeaderService {
 
     @Override
     public void onPolicy(PolicySnapshot policy) {
-        core.applyPolicy(policy);
+        core.applyPolicy(writer.getState().migratedPolicy());
     }
 
     private void publishSummary() {
@@ -190,13 +190,21 @@ public final class PlacementService implements LeaderService {
         }
 
         @Override
-        public RolloutLedger getRollouts() {
-            return writer.getState().rollouts();
+        public boolean hasUnmigratedRollouts() {
+            return writer.getState().message().getRolloutsCount() > 0;
         }
 
         @Override
         public void commitRollouts(List<RolloutProposal> proposals, Runnable onEnded) {
-            writer.commitChange(Author.SYSTEM, state -> state.rollouts().createCommand(proposals, state.policy()))
+            writer.commitChange(Author.SYSTEM, state -> {
+                        StateCommand.Builder command = state.createProgressCommand(proposals);
+                        String verdicts = command == null
+                                ? ""
+                                : RolloutCommands.describeVerdicts(command, state.migratedPolicy());
+                        return command == null || verdicts.isEmpty()
+                                ? command
+                                : command.setHistory(Commands.createHistoryEntry(Author.SYSTEM, verdicts));
+                    })
                     .whenComplete((_, _) -> onEnded.run());
         }
 

@@ -22,6 +22,8 @@ import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.rollout.RolloutProposal;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -236,18 +238,45 @@ class ForcedRestoreTest {
                 .hasMessageContainingAll("revoked-after", "needs reapprove");
     }
 
+    /** The backup has a halt, and only the gateways know how the second attempt has ended. */
     @ParameterizedTest
-    @CsvSource({"COMPLETE, false, 1", "HALTED, false, 1", "UNCHECKED, false, 0", "COMPLETE, true, 0"})
-    void backupKeepsOnlyTheRolloutRecordsThatCannotBeOutdated(
-            VersionProgress.Stage stage, boolean changedSinceBackup, int expectedCount) {
-        ReplicatedState recorded = recordRollout(stage);
+    @CsvSource({"COMPLETE, true, candidate", "HALTED, true, stable", "COMPLETE, false, candidate"})
+    void rolloutContinuesFromTheNewestPolicy(VersionProgress.Stage stage, boolean keepModels, String expectedDigest) {
+        ReplicatedState halted = commitStage(
+                activateDigest(activateDigest(newest, "stable"), "candidate"), VersionProgress.Stage.HALTED);
+        ReplicatedState repeated = commitStage(activateDigest(activateDigest(halted, "stable"), "candidate"), stage);
 
-        ReplicatedState restored = new ForcedRestore(
-                        recorded, pollGateway(changedSinceBackup ? newest : backup), true, false, false)
+        ReplicatedState restored = new ForcedRestore(halted, pollGateway(repeated), keepModels, false, false)
                 .selectState(null, false)
                 .state();
 
-        assertThat(restored.message().getRolloutsList()).hasSize(expectedCount);
+        assertThat(RolloutRecords.listServing(getModel(restored).getRollout()))
+                .extracting(ReplicaVersion::getDigest)
+                .containsExactly(expectedDigest);
+    }
+
+    private static ModelPolicy getModel(ReplicatedState state) {
+        return state.migratedPolicy().getPolicy().getModels(0);
+    }
+
+    private static ReplicatedState activateDigest(ReplicatedState state, String digest) {
+        ModelPolicy.Builder model = getModel(state).toBuilder().clearApproved().setActiveDigest(digest);
+        List.of("stable", "candidate")
+                .forEach(name -> model.addApprovedBuilder().setDigest(name));
+        StateCommand.Builder command = Commands.createPolicyChange(
+                state.policy(),
+                state.policy().getPolicy().toBuilder().setModels(0, model).build(),
+                Author.ROOT,
+                "apply");
+        return state.applyCommand(state.completeCommand(command).build());
+    }
+
+    private static ReplicatedState commitStage(ReplicatedState state, VersionProgress.Stage stage) {
+        RolloutRecord.Builder record = getModel(state).getRollout().toBuilder();
+        record.getActiveBuilder().setStage(stage);
+        return state.applyCommand(
+                state.createProgressCommand(List.of(new RolloutProposal(getModel(state), record.build())))
+                        .build());
     }
 
     @Test
@@ -261,44 +290,6 @@ class ForcedRestoreTest {
                         .selectState(running, true)
                         .warnings())
                 .anyMatch(warning -> warning.contains("token 'revoked'"));
-    }
-
-    @Test
-    void haltBecomesATrialIfALaterRevisionMayHaveRepeatedTheRollout() {
-        ReplicatedState halted = recordRollout(VersionProgress.Stage.HALTED);
-        ReplicatedState repeated = approveOnly(newest, "revoked-after");
-
-        ReplicatedState restored = new ForcedRestore(halted, pollGateway(repeated), true, false, false)
-                .selectState(null, false)
-                .state();
-
-        assertThat(restored.message().getRolloutsList())
-                .singleElement()
-                .extracting(RolloutRecord::getActive)
-                .returns(VersionProgress.Stage.UNCHECKED, VersionProgress::getStage)
-                .returns(true, VersionProgress::getResultRequired);
-    }
-
-    /** {@code RestoredRolloutTest} shows what the leader does with such a record. */
-    @ParameterizedTest
-    @CsvSource({"HALTED", "COMPLETE"})
-    void recordIsMarkedIfALaterRevisionMayHaveRepeatedTheRollout(VersionProgress.Stage stage) {
-        ReplicatedState restored = new ForcedRestore(
-                        recordRollout(stage), pollGateway(approveOnly(newest, "revoked-after")), true, false, false)
-                .selectState(null, false)
-                .state();
-
-        assertThat(restored.message().getRolloutsList()).singleElement().matches(RolloutRecord::getPossiblyOutdated);
-    }
-
-    private ReplicatedState recordRollout(VersionProgress.Stage stage) {
-        return backup.applyCommand(StateCommand.newBuilder()
-                .addRollouts(RolloutRecord.newBuilder()
-                        .setModel("triage")
-                        .setActive(VersionProgress.newBuilder()
-                                .setStage(stage)
-                                .setVersion(ReplicaVersion.newBuilder().setDigest("revoked-after"))))
-                .build());
     }
 
     @Test

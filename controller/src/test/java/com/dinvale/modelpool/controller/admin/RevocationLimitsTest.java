@@ -11,7 +11,6 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReserveCheck;
-import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -91,9 +90,6 @@ class RevocationLimitsTest {
 
     private static void checkReserves(ModelPolicy before, ModelPolicy after) {
         ReserveCheck.checkReserves(
-                new PolicySnapshot(Policy.newBuilder().addModels(before).build()),
-                RolloutLedger.EMPTY,
-                List.of(after),
-                List.of());
+                new PolicySnapshot(Policy.newBuilder().addModels(before).build()), List.of(after), List.of());
     }
 }

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.WorkerAddress;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.placement.Planner;
+import com.dinvale.modelpool.core.rollout.RolloutCommands;
 import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import com.dinvale.modelpool.core.transfer.Tracker;
 import java.util.LinkedHashSet;
@@ -30,6 +31,12 @@ public final class LeaderCore implements AutoCloseable {
     /** Bounds the state where every restart brings a new worker id. */
     private static final long LOST_WORKER_RETENTION_NANOS = 3_600_000_000_000L;
 
+    /** Every node receives every revision, so the rollouts that progress within this period share one. */
+    private static final long PROGRESS_PERIOD_NANOS = 200_000_000;
+    /** The first {@code ModelSchema.VERSION} whose gateways read {@code ModelPolicy.rollout}. */
+    private static final int ROLLOUT_SCHEMA_VERSION = 2;
+
+    private final Scheduler scheduler;
     private final LeaderHost host;
     private final long initialRevision;
     private final Planner planner;
@@ -39,12 +46,11 @@ public final class LeaderCore implements AutoCloseable {
     private final List<Scheduler.Timer> timers;
     private BlockedModels blockedModels = BlockedModels.getDefaultInstance();
     private boolean committing;
+    private long nextCommitNanos;
     private boolean revisionRequested;
 
     /** Workers would ignore an assignment that is planned meanwhile. */
     private boolean revisionPending;
-
-    private boolean closed;
 
     /** {@code knownWorkers} is the replicated worker directory. */
     public LeaderCore(
@@ -54,11 +60,13 @@ public final class LeaderCore implements AutoCloseable {
             PolicySnapshot policy,
             List<WorkerAddress> knownWorkers,
             LeaderHost host) {
+        this.scheduler = scheduler;
         this.host = host;
+        nextCommitNanos = scheduler.getNanos();
         initialRevision = policy.getRevision();
         planner = new Planner(scheduler, term, host::sendAssignment);
         planner.setExpectedWorkerCount(knownWorkers.size());
-        planner.applyPolicy(policy, host.getRollouts());
+        planner.applyPolicy(policy);
         tracker = new Tracker(scheduler, random);
         registry = new WorkerRegistry(knownWorkers);
         timers = List.of(
@@ -72,14 +80,14 @@ public final class LeaderCore implements AutoCloseable {
         return planner;
     }
 
-    /** Receives each committed policy, once it has been sent to the nodes. */
+    /** Receives each committed policy, with any unmigrated rollout records, once it has been sent to the nodes. */
     public void applyPolicy(PolicySnapshot policy) {
-        if (policy.getRevision() > initialRevision) {
-            revisionPending = false;
+        revisionPending &= policy.getRevision() <= initialRevision;
+        if (RolloutCommands.getLastEditedRevision(policy.getPolicy()) > initialRevision) {
             // The loads of an acknowledged change must not wait for the worker directory.
             planner.setExpectedWorkerCount(0);
         }
-        planner.applyPolicy(policy, host.getRollouts());
+        planner.applyPolicy(policy);
         publishRoutings();
     }
 
@@ -97,15 +105,11 @@ public final class LeaderCore implements AutoCloseable {
         } else {
             gatewayIds.add(id);
 
-            List<ModelRouting> routings = planner.getRollouts().listRoutings();
-            boolean requested = planner.getRollouts().needsGatewayRoutings();
-            if (!routings.isEmpty() || requested) {
-                ControllerMessage.Builder message = createRoutingMessage(routings);
-                message.getModelRoutingsBuilder()
-                        .setLinkedWorkersRequested(planner.isDiscovering())
-                        .setRoutingsRequested(requested);
-                host.sendMessage(id, message.build());
-            }
+            // A gateway of release 0.4.0 reads no record, and may hold an outdated routing of any model.
+            ControllerMessage.Builder message = createRoutingMessage(planner.getRollouts()
+                    .listRoutings(hello.getGateway().getPoolSchemaVersion() < ROLLOUT_SCHEMA_VERSION));
+            message.getModelRoutingsBuilder().setLinkedWorkersRequested(planner.isDiscovering());
+            host.sendMessage(id, message.build());
             host.sendMessage(
                     id,
                     ControllerMessage.newBuilder()
@@ -165,17 +169,14 @@ public final class LeaderCore implements AutoCloseable {
 
     /** One commit at a time, so that rollouts never fill the queue of the operators' changes. */
     private void commitProposals() {
-        List<RolloutProposal> proposals =
-                committing ? List.of() : planner.getRollouts().takeProposals();
-        if (!proposals.isEmpty()) {
+        if (committing || scheduler.getNanos() - nextCommitNanos < 0) {
+            return;
+        }
+        List<RolloutProposal> proposals = planner.getRollouts().takeProposals();
+        if (!proposals.isEmpty() || host.hasUnmigratedRollouts()) {
             committing = true;
-            host.commitRollouts(proposals, () -> {
-                committing = false;
-                if (!closed) {
-                    planner.getRollouts().applyLedger(host.getRollouts());
-                    publishRoutings();
-                }
-            });
+            nextCommitNanos = scheduler.getNanos() + PROGRESS_PERIOD_NANOS;
+            host.commitRollouts(proposals, () -> committing = false);
         }
     }
 
@@ -220,7 +221,6 @@ public final class LeaderCore implements AutoCloseable {
 
     @Override
     public void close() {
-        closed = true;
         timers.forEach(Scheduler.Timer::cancel);
     }
 }

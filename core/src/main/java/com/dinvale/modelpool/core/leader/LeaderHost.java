@@ -3,7 +3,6 @@ package com.dinvale.modelpool.core.leader;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
-import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import java.util.List;
 
@@ -22,10 +21,13 @@ public interface LeaderHost {
     /** Commits a revision of the policy that changes nothing else. */
     void commitRevision();
 
-    /** Returns the committed records that belong to the policy that {@link LeaderCore} has last been given. */
-    RolloutLedger getRollouts();
+    /** Returns whether the replicated state has records of release 0.4.0 that are not in the committed policy yet. */
+    boolean hasUnmigratedRollouts();
 
-    /** Commits the {@code proposals} that are not void. {@code onEnded} runs afterwards, whatever the outcome. */
+    /**
+     * Commits those records, and the {@code proposals} that are not void, as one revision. {@code onEnded} runs afterwards,
+     * whatever the outcome.
+     */
     void commitRollouts(List<RolloutProposal> proposals, Runnable onEnded);
 
     /** Runs one planning round; a host may time it. */

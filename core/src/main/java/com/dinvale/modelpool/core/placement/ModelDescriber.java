@@ -147,7 +147,7 @@ final class ModelDescriber {
 
     private ModelView.RolloutState describeRollout() {
         Rollout rollout = model.getRollout();
-        String phase = EventLog.formatKeyword(rollout.getPhase());
+        String phase = rollout.formatPhase();
         String reason = rollout.getHaltReason();
         boolean blocked = model.getPendingCause(Purpose.ROLLOUT) == PendingCause.NO_CAPACITY;
         PlacementEvent failure = model.findLastFailure();
@@ -163,6 +163,10 @@ final class ModelDescriber {
                 && failure != null) {
             phase = "failed";
             reason = "no replica is ready, and its loads keep failing; the last with: " + failure.message();
+        } else if (rollout.isRollingBack()) {
+            reason = (reason.isEmpty() ? "its first requests have failed" : reason)
+                    + "; it serves until enough replicas of "
+                    + rollout.getTargetVersion().getDigest() + " are ready";
         } else if (blocked && reason.isEmpty()) {
             reason = "no worker has room for a new replica, and dropping an old one first would break the reserve";
         } else if (rollout.getPhase() == Rollout.Phase.LOADING
@@ -173,7 +177,7 @@ final class ModelDescriber {
             boolean needed =
                     model.getReserveReplicas() > 0 || (model.getSlots().isBelowTarget() && model.getMaxReplicas() > 0);
             phase = needed ? phase : "unloaded";
-        } else if (rollout.isReplacing() || rollout.getPhase() == Rollout.Phase.LOADING) {
+        } else if (rollout.getPhase() != Rollout.Phase.COMPLETE && rollout.getPhase() != Rollout.Phase.HALTED) {
             reason = describeWait(rollout);
         }
         return new ModelView.RolloutState(phase, rollout.getVersion().getDigest(), blocked, reason);
@@ -181,13 +185,9 @@ final class ModelDescriber {
 
     private String describeWait(Rollout rollout) {
         PlacementEvent failure = model.findLastFailure();
-        if (rollout.isVerifying()) {
-            return "no version serves until the digest "
-                    + rollout.getSafeVersion().getDigest()
-                    + " has loaded for a check of its signature, or is revoked"
-                    + (failure != null && model.isFailingToLoad(nowNanos)
-                            ? "; its last load failed with: " + failure.message()
-                            : "");
+        if (rollout.needsStableReplica()) {
+            return "the stable digest " + rollout.getSafeVersion().getDigest()
+                    + " must load for a check of the new signature, or be revoked";
         }
         if (failure != null && model.getBackoffs().isFailing(rollout.getVersion(), nowNanos)) {
             return "the loads of the new version keep failing; the last with: " + failure.message();

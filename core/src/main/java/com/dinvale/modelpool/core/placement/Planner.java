@@ -35,7 +35,6 @@ import com.dinvale.modelpool.core.placement.state.RolloutTracker;
 import com.dinvale.modelpool.core.placement.state.StateWriter;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import com.dinvale.modelpool.core.placement.state.WorkerTracker;
-import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -109,12 +108,12 @@ public final class Planner {
     }
 
     /** The first call must precede the first report. */
-    public void applyPolicy(PolicySnapshot policy, RolloutLedger ledger) {
-        writer.applyPolicy(policy, ledger);
-        rollouts.applyLedger(ledger);
+    public void applyPolicy(PolicySnapshot policy) {
+        writer.applyPolicy(policy);
+        rollouts.applyPolicy(policy);
     }
 
-    /** Returns the source of proposed records and of routings, and the receiver of committed records. */
+    /** Returns the source of proposed records and of routings. */
     public RolloutTracker getRollouts() {
         return rollouts;
     }
@@ -128,7 +127,6 @@ public final class Planner {
         report.getModelsList().forEach(demand -> models.applyDemand(gatewayId, demand, report.getIntervalNanos()));
         workers.applyGatewayReport(gatewayId, report);
         rollouts.recordGatewayMessage(gatewayId);
-        rollouts.recordRoutings(report.getRoutingsList());
     }
 
     /** Loads a replica of the model unless it has one, as a waiting request would. */
@@ -215,8 +213,7 @@ public final class Planner {
         return termNanos >= LIVENESS.discoveryNanos()
                 || all.isEmpty()
                 || (all.stream().anyMatch(model -> model.getReserveReplicas() > 0)
-                        && all.stream().allMatch(model -> state.isReserveSatisfied(model, _ -> true))
-                        && !rollouts.needsGatewayRoutings());
+                        && all.stream().allMatch(model -> state.isReserveSatisfied(model, _ -> true)));
     }
 
     /** Returns the models that have changed or wait for something, and of the others a different few in each round. */

@@ -2,13 +2,8 @@ package com.dinvale.modelpool.core.policy;
 
 import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
-import com.dinvale.modelpool.api.proto.ModelPolicy;
-import com.dinvale.modelpool.api.proto.ProvenVersion;
 import com.dinvale.modelpool.api.proto.Revocation;
-import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.StateCommand;
-import com.dinvale.modelpool.core.rollout.RolloutRecords;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,33 +17,7 @@ import java.util.stream.Stream;
  * revocations, history nor the hashes of tokens.
  */
 public final class BackupMerge {
-    /** The records share one log entry with a policy of any allowed size. */
-    private static final int MAX_RECORD_BYTES = 3 << 20;
-
     private BackupMerge() {}
-
-    /**
-     * Returns the rollout records of {@code backup} for those of its {@code models} that {@code state} lacks. Without one,
-     * the active digest would serve as a first version. Records without a fallback are left out beyond a size limit.
-     */
-    public static List<RolloutRecord> listRolloutRecords(
-            ReplicatedState state, ReplicatedState backup, List<ModelPolicy> models) {
-        List<RolloutRecord> records = new ArrayList<>();
-        for (ModelPolicy model : models) {
-            ModelPolicy saved = backup.policy().findModel(model.getName());
-            if (saved != null
-                    && state.policy().findModel(model.getName()) == null
-                    && RolloutRecords.hasVersionChoice(saved)) {
-                RolloutRecord.Builder record = backup.rollouts().getRecord(saved).toBuilder();
-                record.getProvenBuilderList().forEach(ProvenVersion.Builder::clearSignature);
-                records.add(RolloutRecords.applyPolicy(record.build(), model, false));
-            }
-        }
-        if (records.stream().mapToLong(RolloutRecord::getSerializedSize).sum() > MAX_RECORD_BYTES) {
-            records.removeIf(record -> !record.hasFallback());
-        }
-        return records;
-    }
 
     /** Records that the policy of {@code state} comes from the gateways, and which of its tokens {@code state} lacks. */
     public static ReplicatedState markRecovered(ReplicatedState state) {

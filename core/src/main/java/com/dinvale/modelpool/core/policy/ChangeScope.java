@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.core.policy.PoolChange.StaleRevisionException;
+import com.dinvale.modelpool.core.rollout.RolloutCommands;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +29,9 @@ public sealed interface ChangeScope {
     record WholePool() implements ChangeScope {
         @Override
         public void checkRevision(PolicySnapshot current, long expectedRevision) {
-            if (expectedRevision != current.getRevision()) {
+            // The progress of a rollout is in no pool file, so it conflicts with no edit.
+            if (expectedRevision > current.getRevision()
+                    || expectedRevision < RolloutCommands.getLastEditedRevision(current.getPolicy())) {
                 throw createStaleFailure(current, expectedRevision);
             }
         }
@@ -60,7 +63,9 @@ public sealed interface ChangeScope {
                 ModelPolicy model = current.findModel(name);
                 // Without a recorded revision, any later change of the pool may have been one of this model.
                 if (model != null
-                        && (model.getRevision() == 0 ? current.getRevision() : model.getRevision())
+                        && (model.getRevision() == 0
+                                        ? RolloutCommands.getLastEditedRevision(current.getPolicy())
+                                        : model.getRevision())
                                 > expectedRevision) {
                     throw new StaleRevisionException("revision is " + expectedRevision + ", but models[" + name
                             + "] may have changed since; get the pool again and repeat the edit");

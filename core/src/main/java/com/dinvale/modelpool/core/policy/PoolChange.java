@@ -155,7 +155,15 @@ public record PoolChange(
                     : before.getActiveDigest();
             resolved.setPreviousDigest(digests.contains(previous) ? previous : "");
             ReplicaVersion version = getActiveVersion(before);
-            version = version.equals(getActiveVersion(resolved)) ? before.getPreviousVersion() : version;
+            boolean sameVersion = version.equals(getActiveVersion(resolved));
+            if (sameVersion || !model.hasRollout()) {
+                // The record follows the change when that is committed. One from a backup takes no progress back.
+                resolved.clearRollout();
+                if (before.hasRollout()) {
+                    resolved.setRollout(before.getRollout());
+                }
+            }
+            version = sameVersion ? before.getPreviousVersion() : version;
             if (digests.contains(version.getDigest())) {
                 resolved.setPreviousVersion(version);
             }

@@ -13,12 +13,15 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.api.proto.Revocation;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.api.proto.StateCommandOrBuilder;
 import com.dinvale.modelpool.api.proto.UnacknowledgedChange;
 import com.dinvale.modelpool.api.proto.WorkerAddress;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
-import com.dinvale.modelpool.core.rollout.RolloutLedger;
+import com.dinvale.modelpool.core.rollout.RolloutCommands;
+import com.dinvale.modelpool.core.rollout.RolloutProposal;
+import com.dinvale.modelpool.core.rollout.UnmigratedRecords;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,8 +33,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The controllers' state and its deterministic transitions. Immutable. */
-public record ReplicatedState(ControllerState message, PolicySnapshot policy, RolloutLedger rollouts) {
+/**
+ * The controllers' state and its deterministic transitions. Immutable.
+ *
+ * @param migratedPolicy {@code policy} with the rollout records that release 0.4.0 has left beside it; usually the same
+ */
+public record ReplicatedState(ControllerState message, PolicySnapshot policy, PolicySnapshot migratedPolicy) {
     /** Of states and commands. */
     public static final int FORMAT_VERSION = 1;
     /** The epoch is above this bit in terms and revisions. */
@@ -48,29 +55,32 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Ro
     public static ReplicatedState parseState(ControllerState message) {
         checkFormat(message.getFormatVersion());
         PolicySnapshot policy = new PolicySnapshot(message.getPolicy());
-        return new ReplicatedState(message, policy, RolloutLedger.parseState(message, policy));
+        return createState(
+                message.toBuilder(), policy, UnmigratedRecords.selectRecords(message.getRolloutsList(), policy));
     }
 
-    /** Returns this state with those records of {@code ledger} that match its policy. */
-    public ReplicatedState replaceRollouts(RolloutLedger ledger) {
-        ControllerState.Builder next = message.toBuilder().clearRollouts().addAllRollouts(ledger.listRecords());
-        RolloutLedger matching = RolloutLedger.parseState(next.build(), policy);
+    private static ReplicatedState createState(
+            ControllerState.Builder message, PolicySnapshot policy, List<RolloutRecord> unmigrated) {
         return new ReplicatedState(
-                next.clearRollouts().addAllRollouts(matching.listRecords()).build(), policy, matching);
+                message.clearRollouts().addAllRollouts(unmigrated).build(),
+                policy,
+                UnmigratedRecords.migratePolicy(unmigrated, policy));
     }
 
     /** Returns the state in the snapshot file of the log entry {@code index}. */
     public static ReplicatedState parseSnapshot(ControllerState message, long index) {
-        ReplicatedState state =
-                parseState(message.toBuilder().clearRolloutsIndex().build());
-        return message.getRolloutsIndex() == index
-                ? state
-                : state.replaceRollouts(state.rollouts.retainEndedRollouts(true));
+        ControllerState.Builder current = message.toBuilder().clearRolloutsIndex();
+        return parseState((message.getRolloutsIndex() == index ? current : current.clearRollouts()).build());
     }
 
     /** Returns the content of the snapshot file of the log entry {@code index}. */
     public ControllerState createSnapshot(long index) {
-        return message.toBuilder().setRolloutsIndex(index).build();
+        return message.toBuilder()
+                .clearRollouts()
+                .addAllRollouts(
+                        UnmigratedRecords.listCopies(migratedPolicy.getPolicy().getModelsList()))
+                .setRolloutsIndex(index)
+                .build();
     }
 
     /** Creates the state of a new cluster, at revision 1 and without models. */
@@ -124,9 +134,20 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Ro
             recordHistory(command.getHistory(), next);
         }
         recordAcknowledgement(command, next);
-        RolloutLedger nextRollouts = rollouts.applyCommand(command, List.copyOf(next.getHistoryList()));
-        next.clearRollouts().addAllRollouts(nextRollouts.listRecords());
-        return new ReplicatedState(next.build(), nextPolicy, nextRollouts);
+        return createState(
+                next,
+                nextPolicy,
+                UnmigratedRecords.applyCommand(message.getRolloutsList(), command, migratedPolicy, nextPolicy));
+    }
+
+    /** Gives the models that {@code command} changes their rollout records. It must precede every commit. */
+    public StateCommand.Builder completeCommand(StateCommand.Builder command) {
+        return RolloutCommands.completeCommand(command, migratedPolicy);
+    }
+
+    /** Returns the revision that records the progress of rollouts, or null if all {@code proposals} are void. */
+    public StateCommand.@Nullable Builder createProgressCommand(List<RolloutProposal> proposals) {
+        return RolloutCommands.createProgressCommand(proposals, policy, migratedPolicy);
     }
 
     private void recordAcknowledgement(StateCommand command, ControllerState.Builder next) {

@@ -5,9 +5,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
-import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
-import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.List;
 import java.util.function.DoubleFunction;
@@ -35,11 +33,9 @@ public final class ReserveCheck {
         }
     }
 
-    public static void checkReserves(
-            PolicySnapshot current, RolloutLedger rollouts, List<ModelPolicy> models, List<WorkerSpec> liveWorkers) {
-        List<ModelPolicy> requested = models.stream()
-                .map(model -> discountTakeover(model, current, rollouts))
-                .toList();
+    public static void checkReserves(PolicySnapshot current, List<ModelPolicy> models, List<WorkerSpec> liveWorkers) {
+        List<ModelPolicy> requested =
+                models.stream().map(model -> discountTakeover(model, current)).toList();
         ReserveCheck check = new ReserveCheck(current, requested, liveWorkers);
         requested.forEach(check::checkModel);
         DoubleFunction<Object> formatCount = value -> ModelSchema.formatNumber(Math.rint(value * 1000) / 1000);
@@ -56,7 +52,7 @@ public final class ReserveCheck {
      * Leaves out the rise of memory on a return to a proven version, and that of a derived memory when the active digest
      * is revoked or its rollout is undone, so that a shortage of workers never keeps a bad digest in service.
      */
-    private static ModelPolicy discountTakeover(ModelPolicy model, PolicySnapshot current, RolloutLedger rollouts) {
+    private static ModelPolicy discountTakeover(ModelPolicy model, PolicySnapshot current) {
         ModelPolicy previous = current.findModel(model.getName());
         if (previous == null
                 || model.getMemoryBytes() <= previous.getMemoryBytes()
@@ -64,17 +60,15 @@ public final class ReserveCheck {
             return model;
         }
         boolean proven = RolloutRecords.findLastProven(
-                        rollouts.getRecord(previous),
+                        RolloutRecords.getRecord(previous),
                         RolloutRecords.createVersion(model, model.getActiveDigest())::equals)
                 != null;
         boolean derived = previous.getMemoryDerived()
                 && model.getMemoryDerived()
                 && previous.getRuntime().equals(model.getRuntime());
-        // Stored data without records does not show whether the previous version is proven.
-        RolloutRecord record = rollouts.findRecord(model.getName());
-        boolean undecided = record == null || record.getUnverifiedCount() > 0;
         boolean takeover = proven
-                || (undecided
+                || // Stored data of release 0.3.0 does not show whether the previous version is proven.
+                (!previous.hasRollout()
                         && previous.getPreviousVersion()
                                 .equals(RolloutRecords.createVersion(model, model.getActiveDigest())))
                 || (derived

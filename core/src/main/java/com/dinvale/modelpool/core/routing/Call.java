@@ -55,6 +55,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     /** The same for one that has failed. */
     private @Nullable ReplicaVersion failingVersion;
 
+    private boolean failedByCrash;
     private int modelFailureCount;
     private int crashCount;
 
@@ -245,7 +246,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
 
     private void recordUnprovenFailure(boolean shared) {
         if (failingVersion != null) {
-            route.statistics.recordModelFailure(failingVersion, shared);
+            route.statistics.recordModelFailure(failingVersion, shared, failedByCrash);
             failingVersion = null;
         }
     }
@@ -275,10 +276,11 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         recordUnprovenFailure(!attempt.unproven);
         if (attempt.unproven && state != State.FINISHED) {
             failingVersion = attempt.replica.version;
+            failedByCrash = completed.getCrashed();
             // The repetition decides whether the failure counts against the version.
             budgetExempt = true;
         } else {
-            route.statistics.recordModelFailure(attempt.replica.version, false);
+            route.statistics.recordModelFailure(attempt.replica.version, false, completed.getCrashed());
         }
         if (completed.getCrashed() && ++crashCount == THRESHOLDS.maxModelFailures() && inputs != null) {
             route.quarantine.recordRepeatedCrash(inputBytes, this::getInputChecksum);

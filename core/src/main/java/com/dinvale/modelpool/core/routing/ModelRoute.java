@@ -4,7 +4,6 @@ import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHO
 
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
-import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelRouting;
@@ -106,18 +105,21 @@ final class ModelRoute<P> {
     void applyRouting(ModelRouting routing) {
         if (model.applyRouting(routing)) {
             updateRoles();
-            failCallsWithoutLoad();
-            dispatchWaitingCalls();
+            onRolesChanged();
         }
     }
 
+    /** Must follow a change of the model's policy or routing, once the replicas match it. */
+    void onRolesChanged() {
+        failCallsWithoutLoad();
+        dispatchWaitingCalls();
+    }
+
     private void updateRoles() {
-        List<String> digests = model.getRoles().routing() == null
-                ? ModelSchema.listDigests(model.getPolicy())
-                : model.getRoles().listServing().stream()
-                        .map(ReplicaVersion::getDigest)
-                        .distinct()
-                        .toList();
+        List<String> digests = model.getRoles().listServing().stream()
+                .map(ReplicaVersion::getDigest)
+                .distinct()
+                .toList();
         servingDigest = digests.size() == 1 ? digests.getFirst() : "";
         replicas.updateRoles();
     }

@@ -217,11 +217,12 @@ public final class ModelStatistics {
     }
 
     /** {@code shared} says that {@code version} is unproven, and the proven one has failed the request too. */
-    void recordModelFailure(ReplicaVersion version, boolean shared) {
+    void recordModelFailure(ReplicaVersion version, boolean shared, boolean crashed) {
         getTotals(version.getDigest()).modelFailureCount++;
         DigestOutcomes.Builder outcomes = getOutcomes(version);
         outcomes.setModelFailureCount(outcomes.getModelFailureCount() + 1)
-                .setSharedFailureCount(outcomes.getSharedFailureCount() + (shared ? 1 : 0));
+                .setSharedFailureCount(outcomes.getSharedFailureCount() + (shared ? 1 : 0))
+                .setCrashedCount(outcomes.getCrashedCount() + (crashed && !shared ? 1 : 0));
     }
 
     @SuppressWarnings("EnumOrdinal")

@@ -125,6 +125,9 @@ public final class Router<P> {
         }
         previousRoutes.forEach(ModelRoute::failUnservableCalls);
         workers.forEach(worker -> worker.onPolicy(changedModels));
+        policy.compareModels(previous).changed().stream()
+                .flatMap(model -> Stream.ofNullable(routes.get(model.getName())))
+                .forEach(ModelRoute::onRolesChanged);
     }
 
     /** Applies what the leader says about the versions that serve. */
@@ -134,13 +137,6 @@ public final class Router<P> {
             if (route != null) {
                 route.applyRouting(routing);
             }
-        }
-        if (routings.getRoutingsRequested()) {
-            DemandReport.Builder report = DemandReport.newBuilder();
-            routes.values().stream()
-                    .flatMap(route -> Stream.ofNullable(route.model.getRoles().routing()))
-                    .forEach(report::addRoutings);
-            shared.host().reportDemand(report.build());
         }
         if (routings.getLinkedWorkersRequested()) {
             DemandReport.Builder report = DemandReport.newBuilder();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -18,25 +19,28 @@ class OutgoingVersionTest {
     private final SimulatedPool pool = new SimulatedPool(1);
 
     private List<String> listOutgoingDigests() {
-        return pool
-                .state
-                .rollouts()
-                .getRecord(Objects.requireNonNull(pool.policy.findModel(MODEL)))
-                .getOutgoingList()
-                .stream()
+        return RolloutRecords.getRecord(Objects.requireNonNull(pool.policy.findModel(MODEL))).getOutgoingList().stream()
                 .map(ReplicaVersion::getDigest)
                 .toList();
     }
 
-    /** Supersedes model.0 before it is proven, and returns its worker, which has no capacity for model.1. */
+    /** Undoes a rollout to model.1, and returns its worker, which has no capacity for model.0. */
     private SimulatedWorker startBlockedRollout() {
-        pool.addWorkers(1, SimulatedPool.createSpec(2, 1024, 1));
-        pool.addModels(pool.createModel(MODEL, Priority.BULK, 100, 30, 0.5, 1));
-        pool.advanceUntil(() -> pool.loadCount > 0);
+        pool.addWorkers(2, SimulatedPool.createSpec(2, 1024, 1));
+        pool.addModels(pool.createModel(MODEL, Priority.BULK, 100, 30, 0.5, 1).setStandbyReplicas(0));
+        pool.waitUntilSettled();
         pool.startRollout(MODEL, "model.1");
+        pool.advanceSeconds(20);
+        pool.workersById.values().stream()
+                .filter(worker -> worker.listReady(MODEL).isEmpty())
+                .forEach(SimulatedWorker::kill);
+        pool.updatePolicy(
+                RolloutRecords.formatUndoSummary(MODEL),
+                policy -> policy.getModelsBuilder(0).setActiveDigest("model.0"));
         pool.advanceSeconds(10);
-        assertThat(pool.countReady(MODEL, "model.0")).isOne();
-        assertThat(listOutgoingDigests()).containsExactly("model.0");
+        assertThat(pool.countReady(MODEL, "model.1")).isOne();
+        assertThat(listOutgoingDigests()).containsExactly("model.1");
+        pool.evictionCount = 0;
         return pool.listHolders(MODEL).getFirst();
     }
 
@@ -51,7 +55,7 @@ class OutgoingVersionTest {
 
         assertThat(pool.evictionCount).isZero();
         assertThat(pool.isReserveSatisfied(MODEL)).isTrue();
-        assertThat(listOutgoingDigests()).containsExactly("model.0");
+        assertThat(listOutgoingDigests()).containsExactly("model.1");
     }
 
     @Test

@@ -211,27 +211,6 @@ class RolloutCapacityTest {
         assertThat(replies).filteredOn(reply -> !reply.isSuccess()).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 2})
-    void changeOfMemoryLoadsEachReplicaOnceOnWorkersThatHoldOneVersionOfADigest(int standbyCount) {
-        pool.addWorkers(
-                6,
-                SimulatedPool.createSpec(2, 1024, 3).toBuilder()
-                        .setDistinguishesVersions(false)
-                        .build());
-        pool.addModels(
-                pool.createModel("model", Priority.CRITICAL, 100, 30, 4, 4).setStandbyReplicas(standbyCount));
-        pool.ratesByModel.put("model", 20.0);
-        pool.advanceSeconds(20);
-        pool.loadCount = 0;
-
-        pool.updateModel("model", model -> model.setMemoryBytes(200 << 20));
-        pool.advanceSeconds(60);
-
-        assertThat(pool.describeModel("model").rollout().phase()).isEqualTo("complete");
-        assertThat(pool.loadCount).isEqualTo(4 + standbyCount);
-    }
-
     @Test
     void canaryThatSharesItsSlotWithItsOwnModelDoesNotHalt() {
         pool.addGateways(1);

@@ -74,7 +74,7 @@ final class RolloutFixture {
     }
 
     RolloutRecord getRecord() {
-        return pool.state.rollouts().getRecord(getPolicy());
+        return RolloutRecords.getRecord(getPolicy());
     }
 
     ModelView.RolloutState getRollout() {
@@ -157,7 +157,7 @@ final class RolloutFixture {
 
     /** Has no effect where the command is refused. */
     void undoRollout() {
-        String digest = RolloutRecords.getUndoDigest(getRecord(), getPolicy());
+        String digest = RolloutRecords.getUndoDigest(getPolicy());
         if (!digest.isEmpty()) {
             editModel(
                     RolloutRecords.formatUndoSummary(MODEL),

@@ -8,7 +8,6 @@ import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -104,6 +103,35 @@ class RolloutOutcomeTest {
         }
 
         assertThat(fixture.getRollout().phase()).isEqualTo(expectedPhase);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, complete", "3, halted"})
+    void killedCanaryCountsOnceHoweverManyRequestsItWasRunning(int killCount, String expectedPhase) {
+        pool.addGateways(1);
+        pool.addWorkers(4, SimulatedPool.createSpec(8, 3072, 3));
+        pool.addModels(
+                pool.createModel(MODEL, Priority.STANDARD, 512, 2000, 0, 2).setDeadlineNanos(20_000_000_000L));
+        fixture.waitForPhase("complete");
+        fixture.startRollout("b");
+
+        for (int count = 0; count < killCount; count++) {
+            pool.advanceUntil(() -> pool.gateways.getFirst().router.isModelReady(MODEL, "b"));
+            for (int index = 0; index < 3; index++) {
+                pool.gateways.getFirst().sendCancelledRequest(MODEL, "b", 500_000_000, _ -> {});
+            }
+            pool.advanceSeconds(0.3);
+            pool.workersById.values().stream()
+                    .filter(worker -> worker.listReady(MODEL).stream()
+                            .anyMatch(replica -> replica.getDigest().equals("b")))
+                    .forEach(SimulatedWorker::crashReplicas);
+            pool.advanceSeconds(0.1);
+        }
+        pool.advanceSeconds(30);
+        fixture.rate = 2;
+        pool.advanceSeconds(60);
+
+        assertThat(fixture.getRollout().phase()).as("%s", fixture.getRollout()).isEqualTo(expectedPhase);
     }
 
     @Test
@@ -237,7 +265,7 @@ class RolloutOutcomeTest {
         pool.behaviors = version ->
                 version.getDigest().equals("b") && count.incrementAndGet() % 8 >= 4 ? behavior : Behavior.GOOD;
         pool.scheduler.scheduleRepeating(
-                50_000_000, () -> pool.gateways.getFirst().sendCancelledRequest(MODEL, 500_000_000, _ -> {}));
+                50_000_000, () -> pool.gateways.getFirst().sendCancelledRequest(MODEL, "", 500_000_000, _ -> {}));
 
         fixture.startRollout("b");
         pool.advanceSeconds(60);
@@ -338,7 +366,7 @@ class RolloutOutcomeTest {
         assertThat(fixture.getRollout().phase()).as("%s", fixture.getRollout()).isEqualTo("complete");
     }
 
-    private void haltWithoutAProvenReplica() {
+    private void failWithoutAProvenReplica() {
         fixture.startModel(6, 3, 2, 40);
         fixture.startRollout("b");
         fixture.waitForPhase("rolling");
@@ -356,20 +384,20 @@ class RolloutOutcomeTest {
                 .setDigest("b")
                 .setModelFailureCount(25);
         pool.planner.onDemandReport("router-0", report.build());
-        fixture.waitForPhase("halted");
     }
 
     @Test
-    @ExpectedFailure(journal = "halted-version-keeps-serving.md", message = "digests of the results")
     void versionThatHaltsWithoutAProvenReplicaGivesNoResult() {
-        haltWithoutAProvenReplica();
+        failWithoutAProvenReplica();
+        fixture.waitForPhase("halted");
 
         assertThat(fixture.collectResultDigests()).as("digests of the results").containsOnly(FIRST);
     }
 
     @Test
     void versionThatHaltsAfterReplacingEveryReplicaServesOnlyUntilTheProvenOneHasLoaded() {
-        haltWithoutAProvenReplica();
+        failWithoutAProvenReplica();
+        fixture.waitForPhase("rolling_back");
 
         assertThat(fixture.collectReplies(6).stream().map(Reply::status).distinct())
                 .containsOnly("OK");

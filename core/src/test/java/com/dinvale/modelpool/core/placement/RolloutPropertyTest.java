@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.api.proto.VersionProgress;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
@@ -191,7 +193,10 @@ class RolloutPropertyTest {
             String phase = fixture.getRollout().phase();
             finalPhase = getActiveVersion().equals(activeVersion) ? finalPhase : "";
             activeVersion = getActiveVersion();
-            if (!finalPhase.isEmpty()) {
+            // The first load of a version that replaces no other is no decision, and each leader sees it anew.
+            RolloutRecord record = fixture.getRecord();
+            boolean firstLoad = !record.hasStable() && record.getActive().getStage() != VersionProgress.Stage.COMPLETE;
+            if (!finalPhase.isEmpty() && !firstLoad) {
                 assertThat(phase).as("a decision lasts; %s", events).isEqualTo(finalPhase);
             }
             if (phase.equals("complete") || phase.equals("halted")) {

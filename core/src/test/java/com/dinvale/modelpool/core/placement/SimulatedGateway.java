@@ -63,8 +63,8 @@ final class SimulatedGateway implements RouterHost<String> {
     }
 
     /** Sends a request whose client closes its connection after {@code timeoutNanos}. */
-    void sendCancelledRequest(String model, long timeoutNanos, Consumer<Reply> listener) {
-        CallHandle<String> call = router.startCall(new Request(model, "", pool.scheduler.getNanos(), listener));
+    void sendCancelledRequest(String model, String version, long timeoutNanos, Consumer<Reply> listener) {
+        CallHandle<String> call = router.startCall(new Request(model, version, pool.scheduler.getNanos(), listener));
         if (call != null) {
             pool.scheduler.schedule(timeoutNanos, call::cancel);
         }
@@ -106,7 +106,7 @@ final class SimulatedGateway implements RouterHost<String> {
 
     @Override
     public void reportDemand(DemandReport report) {
-        if (!leaderUnreachable && (pool.routingsReported || report.getRoutingsCount() == 0)) {
+        if (!leaderUnreachable) {
             pool.scheduler.schedule(LINK_NANOS, () -> pool.planner.onDemandReport(id, report));
         }
     }

@@ -30,7 +30,6 @@ import com.dinvale.modelpool.core.leader.LeaderHost;
 import com.dinvale.modelpool.core.placement.state.EventLog;
 import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
-import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -92,8 +91,6 @@ final class SimulatedPool {
     boolean storeDown;
     /** Whether the reports of {@link #ratesByModel} reach the leader. */
     boolean demandReported = true;
-    /** Whether the gateways have routings of an earlier leader to report. */
-    boolean routingsReported = true;
     /** Of the gateways that are added later. */
     boolean hedging = true;
     /** What a replica of each version does with a request. */
@@ -243,7 +240,7 @@ final class SimulatedPool {
         List<WorkerAddress> directory = workersById.keySet().stream()
                 .map(id -> WorkerAddress.newBuilder().setWorkerId(id).build())
                 .toList();
-        return new LeaderCore(leaderScheduler, new Random(term), term, policy, directory, new Host());
+        return new LeaderCore(leaderScheduler, new Random(term), term, state.migratedPolicy(), directory, new Host());
     }
 
     private final class Host implements LeaderHost {
@@ -276,17 +273,17 @@ final class SimulatedPool {
         }
 
         @Override
-        public RolloutLedger getRollouts() {
-            return state.rollouts();
+        public boolean hasUnmigratedRollouts() {
+            return state.message().getRolloutsCount() > 0;
         }
 
         @Override
         public void commitRollouts(List<RolloutProposal> proposals, Runnable onEnded) {
             long proposingTerm = term;
             scheduler.schedule(COMMIT_NANOS, () -> {
-                StateCommand.Builder command = state.rollouts().createCommand(proposals, policy);
+                StateCommand.Builder command = state.createProgressCommand(proposals);
                 if (command != null && term == proposingTerm) {
-                    state = state.applyCommand(command.build());
+                    commitCommand(command);
                 }
                 onEnded.run();
             });
@@ -303,22 +300,22 @@ final class SimulatedPool {
     }
 
     void updatePolicy(String summary, Consumer<Policy.Builder> change) {
-        updatePolicy(StateCommand.newBuilder(), summary, change);
-    }
-
-    void updatePolicy(StateCommand.Builder command, String summary, Consumer<Policy.Builder> change) {
         Policy.Builder next = policy.getPolicy().toBuilder().setRevision(policy.getRevision() + 1);
         change.accept(next);
-        state = state.applyCommand(command.setPolicyUpdate(new PolicySnapshot(next.build()).createUpdate(policy))
+        commitCommand(StateCommand.newBuilder()
+                .setPolicyUpdate(new PolicySnapshot(next.build()).createUpdate(policy))
                 .setHistory(HistoryEntry.newBuilder()
                         .setSummary(summary)
                         .addAllChanges(
-                                PoolDiff.describeChanges(policy.getPolicy().getModelsList(), next.getModelsList())))
-                .build());
+                                PoolDiff.describeChanges(policy.getPolicy().getModelsList(), next.getModelsList()))));
+    }
+
+    private void commitCommand(StateCommand.Builder command) {
+        state = state.applyCommand(state.completeCommand(command).build());
         policy = state.policy();
         gateways.forEach(gateway -> gateway.router.applyPolicy(policy));
         sessionsById.values().forEach(worker -> worker.receivePolicy(policy));
-        leader.applyPolicy(policy);
+        leader.applyPolicy(state.migratedPolicy());
     }
 
     void addModels(ModelPolicy.Builder... models) {
@@ -380,9 +377,7 @@ final class SimulatedPool {
             if (count > 0 && model != null) {
                 ModelDemand.Builder demand =
                         ModelDemand.newBuilder().setModel(name).setOfferedCount(count);
-                if (model.getApprovedCount() > 1
-                        || state.rollouts().getRecord(model).hasFallback()
-                        || invalidRatio > 0) {
+                if (model.getApprovedCount() > 1 || model.getRollout().hasStable() || invalidRatio > 0) {
                     addOutcomes(demand);
                 }
                 report.addModels(demand);

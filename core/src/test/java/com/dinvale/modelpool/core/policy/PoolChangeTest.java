@@ -61,7 +61,7 @@ class PoolChangeTest {
         PolicySnapshot current = state.policy();
         change.checkPreconditions(current, state.message().getRevocationsList());
         List<ModelPolicy> resolved = change.resolveModels(current, store);
-        ReserveCheck.checkReserves(current, state.rollouts(), resolved, workers);
+        ReserveCheck.checkReserves(current, resolved, workers);
         PolicySnapshot next = new PolicySnapshot(current.getPolicy().toBuilder()
                 .clearModels()
                 .addAllModels(resolved)

@@ -10,6 +10,9 @@ import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.api.proto.VersionProgress;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import com.dinvale.modelpool.core.routing.VirtualPool.ModelProcess;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,6 +33,11 @@ class CanaryTest {
                         .addApproved(ApprovedArtifact.newBuilder().setDigest(CANARY))
                         .setCanaryDigest(CANARY)
                         .setCanaryPercent(canaryPercent)));
+        pool.changePolicy(policy -> {
+            RolloutRecord.Builder record = RolloutRecords.getRecord(policy.getModels(0)).toBuilder();
+            record.getCanaryBuilder().setStage(VersionProgress.Stage.TRIAL);
+            return policy.setModels(0, policy.getModels(0).toBuilder().setRollout(record));
+        });
         for (int index = 0; index < 20; index++) {
             pool.addWorker(2).addReplica("model", priority == Priority.CRITICAL ? 1 : 0, 0, () -> 30 * MILLISECOND);
         }
@@ -89,6 +97,7 @@ class CanaryTest {
                 0,
                 policy.getModels(0).toBuilder()
                         .setActiveDigest(CANARY)
+                        .clearRollout()
                         .clearCanaryDigest()
                         .clearCanaryPercent()));
         pool.workers.subList(0, 19).forEach(VirtualPool.Worker::kill);

@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.api.proto.VersionProgress;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,7 +99,14 @@ class DispatchTest {
                 0,
                 policy.getModels(0).toBuilder()
                         .addApproved(ApprovedArtifact.newBuilder().setDigest("sha256:b"))
-                        .setActiveDigest("sha256:b")));
+                        .setActiveDigest("sha256:b")
+                        .setRollout(RolloutRecord.newBuilder()
+                                .setStable(ReplicaVersion.newBuilder().setDigest(VirtualPool.DIGEST))
+                                .setActive(RolloutRecords.createProgress(
+                                        ReplicaVersion.newBuilder()
+                                                .setDigest("sha256:b")
+                                                .build(),
+                                        VersionProgress.Stage.ROLLING)))));
         for (int index = 0; index < 40; index++) {
             pool.addWorker(2).addReplica("model", 1, 0, () -> 30 * MILLISECOND);
         }

@@ -11,6 +11,10 @@ import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.api.proto.VersionProgress;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import com.dinvale.modelpool.core.routing.VirtualPool.ModelProcess;
 import com.dinvale.modelpool.core.routing.VirtualPool.Request;
 import com.dinvale.modelpool.core.routing.VirtualPool.Worker;
@@ -35,7 +39,14 @@ class TerminalReplyTest {
                 0,
                 policy.getModels(0).toBuilder()
                         .addApproved(ApprovedArtifact.newBuilder().setDigest(NEW_DIGEST))
-                        .setActiveDigest(NEW_DIGEST)));
+                        .setActiveDigest(NEW_DIGEST)
+                        .setRollout(RolloutRecord.newBuilder()
+                                .setStable(ReplicaVersion.newBuilder().setDigest(VirtualPool.DIGEST))
+                                .setActive(RolloutRecords.createProgress(
+                                        ReplicaVersion.newBuilder()
+                                                .setDigest(NEW_DIGEST)
+                                                .build(),
+                                        VersionProgress.Stage.ROLLING)))));
     }
 
     private void revokeOldDigest() {

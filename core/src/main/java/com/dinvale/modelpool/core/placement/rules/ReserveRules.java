@@ -63,10 +63,6 @@ public final class ReserveRules {
     }
 
     private static Shortfall computeShortfall(ClusterState state, ModelState model, List<Replica> retained) {
-        if (model.getRollout().isVerifying() && model.getRollout().isOnTrial()) {
-            // One replica shows the signature of an earlier version.
-            return new Shortfall(Math.min(1, model.getReserveReplicas()) - retained.size(), 0);
-        }
         Shortfall reported = Shortfall.computeForReserve(model, retained);
         LateWorkers.Totals late = state.getLateWorkers().getTotals(model);
         return new Shortfall(reported.replicaCount() - late.pinnedCount(), reported.slots() - late.reservedSlots());

@@ -31,10 +31,19 @@ final class Evaluation {
     private long displacedCount;
 
     private long sharedFailureCount;
+    /** The attempts that have failed because their replica crashed. They are not part of {@link #errorCount}. */
+    private long crashedCount;
+
     private long resultCount;
     private long errorCount;
     private long firstErrorNanos;
     private long clientErrorCount;
+    /** The stable version's requests and errors since this version's first error. */
+    private long stableRequestCount;
+
+    private long stableErrorCount;
+    /** The stable version has rejected the inputs of this one's trial too, so rejections are no sign of a fault. */
+    private boolean rejectionsExplained;
     /** When a verdict was first due. The attempts that began earlier must end before it is given. */
     private @Nullable Long dueNanos;
     /** When a gateway last reported such an attempt as running. */
@@ -75,37 +84,74 @@ final class Evaluation {
         starvedCount += outcomes.getStarvedCount();
         sharedFailureCount += outcomes.getSharedFailureCount();
         resultCount += outcomes.getResultCount();
-        firstErrorNanos = errorCount == 0 ? nowNanos : firstErrorNanos;
-        errorCount += countErrors(outcomes);
+        firstErrorNanos = errorCount + crashedCount == 0 ? nowNanos : firstErrorNanos;
+        errorCount += countErrors(outcomes) - outcomes.getCrashedCount();
+        crashedCount += outcomes.getCrashedCount();
         clientErrorCount += outcomes.getClientErrorCount();
+        if (outcomes.getCrashedCount() > 0) {
+            // The repetitions of those attempts have found no replica.
+            recordContention();
+        }
         if (outcomes.getOldestAttemptNanos() > (dueNanos == null ? 0 : nowNanos - dueNanos)) {
             runningNanos = nowNanos;
         }
     }
 
-    /** Other models hold the slots, so the attempts that have had no outcome so far are not the version's fault. */
+    void recordStableOutcomes(DigestOutcomes outcomes) {
+        if (hasErrors()) {
+            stableErrorCount += countErrors(outcomes);
+            stableRequestCount += countErrors(outcomes) + outcomes.getResultCount();
+        }
+    }
+
+    void recordPassedTrial() {
+        rejectionsExplained = clientErrorCount >= LOADS.failureCount();
+    }
+
+    /** Other models hold the slots, or there were none, so the attempts that have had no outcome so far are not the version's fault. */
     void recordContention() {
-        displacedCount = countUnanswered() - errorCount;
+        displacedCount = countUnanswered() - countFailures();
+    }
+
+    /** Returns the errors, with one for each crash, because a killed replica fails all its running attempts at once. */
+    private long countFailures() {
+        return errorCount + Math.min(crashedCount, Math.max(1, replicaFailureCount));
     }
 
     long countRequests() {
-        return resultCount + errorCount + clientErrorCount;
+        return resultCount + countFailures() + clientErrorCount;
     }
 
     boolean hasErrors() {
-        return errorCount > 0;
+        return countFailures() > 0;
     }
 
     /** Returns whether attempts have failed, here or by {@code failedEarlier}, and none has given a result. */
     boolean isResultRequired(boolean failedEarlier) {
-        return resultCount == 0 && (failedEarlier || errorCount > 0);
+        return resultCount == 0 && (failedEarlier || hasErrors());
     }
 
-    /** Returns why the version must halt at once, or null. {@code baseline} is the error ratio of the proven version. */
+    /** Returns whether more than one request has ended without a result, whoever was at fault, and none with one. */
+    boolean hasFailedRepeatedly() {
+        return resultCount == 0
+                && (countFailures() + (rejectionsExplained ? 0 : clientErrorCount) >= LOADS.failureCount()
+                        || (hasErrors() && countUnanswered() - displacedCount >= ROLLOUT.sufficientRequestCount()));
+    }
+
+    /** Returns how the version's replicas have failed, or null if too few have. */
+    @Nullable
+    String findReplicaFailure() {
+        return replicaFailureCount >= LOADS.failureCount() && 2 * replicaFailureCount > readyCount
+                ? replicaFailureCount + " replicas of " + name + " failed; the last with: " + lastFailureMessage
+                : null;
+    }
+
+    /** Returns why the version must halt at once, or null. {@code baseline} is the error ratio of the stable version. */
     @Nullable
     String findFailure(double baseline, long nowNanos) {
-        if (replicaFailureCount >= LOADS.failureCount() && 2 * replicaFailureCount > readyCount) {
-            return replicaFailureCount + " replicas of " + name + " failed; the last with: " + lastFailureMessage;
+        String replicaFailure = findReplicaFailure();
+        if (replicaFailure != null) {
+            return replicaFailure;
         }
         // Attempts that expire behind a blocked one never run, so they are not counted as errors.
         if (isResultRequired(false)
@@ -113,7 +159,7 @@ final class Evaluation {
                 && nowNanos - firstErrorNanos >= ROLLOUT.maxSoakNanos()) {
             return describeMissingResult();
         }
-        return computeErrorEvidence(errorCount, baseline) >= ROLLOUT.errorEvidence() ? describeErrors() : null;
+        return computeErrorEvidence(countFailures(), baseline) >= ROLLOUT.errorEvidence() ? describeErrors() : null;
     }
 
     /** Makes the next verdict wait for the attempts that run then. */
@@ -138,7 +184,7 @@ final class Evaluation {
             // An input or a timeout that no version could serve is no reason for a halt, which is permanent.
             // Nor is a lack of slots, unless the version's own blocked attempts may hold them.
             long failedCount =
-                    errorCount == 0 && !resultRequired ? 0 : Math.max(errorCount, unansweredCount - displacedCount);
+                    !hasErrors() && !resultRequired ? 0 : Math.max(countFailures(), unansweredCount - displacedCount);
             return expired && computeErrorEvidence(failedCount, baseline) >= ROLLOUT.errorEvidence()
                     ? new Verdict(Verdict.Kind.FAILED, describeMissingResult())
                     : new Verdict(
@@ -147,8 +193,9 @@ final class Evaluation {
                                     + (starvedCount > 0 ? "; " + starvedCount + " got no slot" : ""));
         }
         // So few errors may be chance, or the attempts of one request.
-        boolean inconclusive = errorCount < LOADS.failureCount();
-        if (computeErrorEvidence(errorCount, baseline) == 0 || (expired && inconclusive && errorCount <= resultCount)) {
+        boolean inconclusive = countFailures() < LOADS.failureCount();
+        if (computeErrorEvidence(countFailures(), baseline) == 0
+                || (expired && inconclusive && countFailures() <= resultCount)) {
             return new Verdict(Verdict.Kind.PASSED, "");
         }
         return new Verdict(expired && !inconclusive ? Verdict.Kind.FAILED : Verdict.Kind.PENDING, describeErrors());
@@ -156,7 +203,8 @@ final class Evaluation {
 
     /** Counts the attempts of a version that has given no result. */
     private long countUnanswered() {
-        return Math.max(errorCount, attemptCount - clientErrorCount - sharedFailureCount);
+        return countFailures()
+                + Math.max(0, attemptCount - errorCount - crashedCount - clientErrorCount - sharedFailureCount);
     }
 
     private String describeMissingResult() {
@@ -164,13 +212,16 @@ final class Evaluation {
     }
 
     private String describeErrors() {
-        return errorCount + " of " + (resultCount + errorCount) + " requests failed, timed out or were rejected on "
-                + name;
+        return countFailures() + " of " + (resultCount + countFailures())
+                + " requests failed, timed out or were rejected on " + name;
     }
 
     /** Returns the log-likelihood ratio of the measured error ratio against the tolerated one, or 0 if it is no higher. */
     private double computeErrorEvidence(long failedCount, double baseline) {
-        double tolerated = baseline + ROLLOUT.errorMargin() * (1 - baseline);
+        // A burst of faulty inputs raises the stable version's ratio of the same period, but hardly that of the last
+        // minute.
+        double expected = Math.max(baseline, (double) stableErrorCount / (stableRequestCount + LOADS.failureCount()));
+        double tolerated = expected + ROLLOUT.errorMargin() * (1 - expected);
         double requestCount = (double) (resultCount + failedCount);
         if (failedCount <= tolerated * requestCount) {
             return 0;

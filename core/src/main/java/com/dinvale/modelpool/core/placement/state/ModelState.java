@@ -221,6 +221,7 @@ public final class ModelState {
         return outcome != null
                 && (outcome.cause() == PendingCause.NO_CAPACITY || outcome.cause() == PendingCause.OVERLOADED)
                 && !heldCanary
+                && !rollout.needsStableReplica()
                 && !demand.wasRequestedWithin(nowNanos - outcome.searchNanos(), nowNanos);
     }
 
@@ -255,9 +256,14 @@ public final class ModelState {
     void setPolicy(ModelPolicy next, RolloutRecord record) {
         policy = next;
         history.retainVersions(version -> findArtifact(version.getDigest()) != null);
+        boolean wasComplete = rollout.getPhase() == Rollout.Phase.COMPLETE;
         history.setRecord(record);
-        if (!rollout.getProgress().getVersion().equals(rollout.getVersion())) {
+        // A version that returns to its trial is judged only by the requests that the stable one can repeat.
+        if (!rollout.getProgress().getVersion().equals(rollout.getVersion())
+                || (wasComplete && RolloutRecords.isOnTrial(record))) {
             rollout = startRollout();
+        } else if (wasComplete && !next.hasRollout()) {
+            rollout.markLoaded();
         }
     }
 
@@ -276,12 +282,17 @@ public final class ModelState {
                 .setRuntime(counts.getRuntime())
                 .setMemoryBytes(counts.getMemoryBytes())
                 .build();
-        // Outcomes that may be those of the proven version prove nothing about another.
-        boolean proven = RolloutRecords.matchesVersion(reported, history.getBaselineVersion());
-        history.recordOutcomes(reported, counts, !proven, nowNanos);
+        // Outcomes that may be those of the stable version prove nothing about another.
+        boolean stable = RolloutRecords.matchesVersion(reported, history.getBaselineVersion());
+        history.recordOutcomes(reported, counts, !stable, nowNanos);
         if (canary != null && RolloutRecords.matchesVersion(reported, canary.rollout.getVersion())) {
             canary.rollout.recordOutcomes(counts, nowNanos);
-        } else if (!proven && RolloutRecords.matchesVersion(reported, rollout.getVersion())) {
+        } else if (stable) {
+            rollout.recordStableOutcomes(counts);
+            if (canary != null) {
+                canary.rollout.recordStableOutcomes(counts);
+            }
+        } else if (RolloutRecords.matchesVersion(reported, rollout.getVersion())) {
             rollout.recordOutcomes(counts, nowNanos);
         }
     }

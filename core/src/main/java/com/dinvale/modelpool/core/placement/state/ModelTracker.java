@@ -42,13 +42,15 @@ public final class ModelTracker {
         return !ready.isEmpty() && ready.stream().allMatch(replica -> state.estimateSlots(replica) < 1);
     }
 
-    /** A held canary gets its percentage of the rate, and keeps one replica without any. */
+    /** A held canary gets its percentage of the rate, and keeps one replica without any. So does a check of the signature. */
     public void updateDemand(ModelState model) {
         long nowNanos = state.getNanos();
         ModelPolicy policy = model.getPolicy();
         double rate = Math.min(model.getDemand().estimateRate(nowNanos), policy.getQuotaRate());
         if (model.isHeldCanary()) {
             rate = Math.max(rate * policy.getCanaryPercent() / 100, DemandEstimator.MIN_RATE);
+        } else if (model.getRollout().needsStableReplica()) {
+            rate = Math.max(rate, DemandEstimator.MIN_RATE);
         }
         model.getSlots()
                 .updateDemand(

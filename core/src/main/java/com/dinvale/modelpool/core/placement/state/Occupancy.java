@@ -57,9 +57,7 @@ public final class Occupancy {
     /** Finds the replica that cannot stay beside a new one of {@code version}. */
     public @Nullable Replica findConflict(String modelName, ReplicaVersion version) {
         return findReplica(replica -> replica.getModel().getName().equals(modelName)
-                && (worker.getSpec().getDistinguishesVersions()
-                        ? replica.getVersion().equals(version)
-                        : replica.getDigest().equals(version.getDigest())));
+                && replica.getVersion().equals(version));
     }
 
     public int getSharedSlots() {

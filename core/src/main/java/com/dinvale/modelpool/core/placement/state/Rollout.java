@@ -12,21 +12,25 @@ import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.VersionProgress;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
+import com.dinvale.modelpool.core.rollout.RecordChanges;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The progress of one model toward a version: a digest, a runtime and an amount of memory. Its stage is in the replicated
+ * The progress of one model toward a version: a digest, a runtime and an amount of memory. Its stage is in the policy's
  * {@link RolloutRecord}. This class proposes the next one, and the planner acts on that only once it is committed.
  *
  * <pre>
- * UNCHECKED -> TRIAL      its signature breaks no client of the proven version; a held canary goes no further
- * TRIAL     -> ROLLING    it has served its share without more errors than the proven version
- * ROLLING   -> COMPLETE   its replicas are ready, and no other version has any
- * any but COMPLETE -> HALTED   it fails, and there is a proven version to fall back on
+ * UNCHECKED -> TRIAL      its signature breaks no client of the stable version; a held canary goes no further
+ * UNCHECKED -> ROLLING    the same, for an idle model without a reserve, which has no requests for a trial
+ * TRIAL     -> ROLLING    it has served its share without more errors than the stable version
+ * ROLLING   -> COMPLETE   its reported replicas cover the reserve, and no other version has any
+ * COMPLETE  -> UNCHECKED  its first requests all fail, so it is compared with the stable version after all
+ * any       -> HALTED     it fails, and the record still has a stable version
  * </pre>
  */
 public final class Rollout {
@@ -43,14 +47,14 @@ public final class Rollout {
     }
 
     /**
-     * The model's replicas.
+     * The model's replicas, as the workers have reported them.
      *
      * @param readyCounts has an entry for each version with a replica in any state
      * @param soakNanos the longest time for which a replica of the new version has served; negative if none does
      * @param loading pinned replicas of the new version are not ready yet
      * @param idle the model gets no requests
      * @param unloadable the version that should serve has no ready replica, and cannot get one
-     * @param reserveMissing no replica of the reserve is known to be ready, and a worker that does not report may have one
+     * @param missingPinnedCount the part of the reserve that no report shows as ready, and that a silent worker may hold
      * @param missingEvidence why the leader may not learn how the version handles the requests; empty if it does
      */
     record Observation(
@@ -59,28 +63,45 @@ public final class Rollout {
             boolean loading,
             boolean idle,
             boolean unloadable,
-            boolean reserveMissing,
-            String missingEvidence) {}
+            int missingPinnedCount,
+            String missingEvidence) {
+        Set<ReplicaVersion> getLoadedVersions() {
+            return readyCounts.keySet();
+        }
+
+        int countReady(ReplicaVersion version) {
+            return readyCounts.getOrDefault(version, 0);
+        }
+    }
 
     private final ReplicaVersion version;
     private final VersionHistory history;
     private final boolean held;
     private final Evaluation evaluation;
     private boolean replacing;
-    private boolean fallbackFailed;
+    private boolean stableFailed;
+    /** The stable version is ready, and no worker has reported a replica of an outgoing one. */
+    private boolean outgoingVacated;
+    /** Every reported replica has the new version, but they do not cover the reserve. */
+    private boolean awaitingReserve;
+    /** The model has no reserve, and had no requests when this rollout began. */
+    private boolean skipsTrial;
+    /** The version, which needs no stored record, has loaded under this leader. */
+    private boolean loadedWithoutRecord;
+
     private String waitReason = "";
     /** Since when the version has been ready for its next verdict, if it is. */
     private @Nullable Long soakStartNanos;
 
     private Stage soakStage = Stage.UNCHECKED;
-    private Phase loggedPhase;
+    private String loggedPhase;
 
     Rollout(VersionHistory history, boolean held) {
         this.history = history;
         this.held = held;
         version = getProgress().getVersion();
         evaluation = new Evaluation(version);
-        loggedPhase = getPhase();
+        loggedPhase = formatPhase();
     }
 
     VersionProgress getProgress() {
@@ -94,17 +115,34 @@ public final class Rollout {
     public Phase getPhase() {
         return switch (getProgress().getStage()) {
             case UNCHECKED, TRIAL -> held ? Phase.HELD : replacing ? Phase.CANARY : Phase.LOADING;
-            case ROLLING -> replacing ? Phase.ROLLING : Phase.LOADING;
+            case ROLLING -> loadedWithoutRecord ? Phase.COMPLETE : replacing ? Phase.ROLLING : Phase.LOADING;
             case COMPLETE -> Phase.COMPLETE;
             case HALTED, UNRECOGNIZED -> Phase.HALTED;
         };
     }
 
-    /** Returns the phase at the previous call. */
-    Phase takeLoggedPhase() {
-        Phase before = loggedPhase;
-        loggedPhase = getPhase();
+    /** Returns the phase for operators. A version is not called halted while it can still give a result. */
+    public String formatPhase() {
+        return isRollingBack() ? "rolling_back" : EventLog.formatKeyword(getPhase());
+    }
+
+    /** Returns {@link #formatPhase} at the previous call. */
+    String takeLoggedPhase() {
+        String before = loggedPhase;
+        loggedPhase = formatPhase();
         return before;
+    }
+
+    /** Returns whether no later observation can change the stage. */
+    boolean hasEnded() {
+        return held
+                ? getPhase() == Phase.HALTED
+                : getPhase() == Phase.COMPLETE && !history.getRecord().hasStable();
+    }
+
+    /** Returns whether the version has failed, and serves only until the stable one has enough replicas to take over. */
+    public boolean isRollingBack() {
+        return !held && history.getRecord().getOutgoingList().contains(version);
     }
 
     public String getHaltReason() {
@@ -118,55 +156,56 @@ public final class Rollout {
 
     /** Returns the version that every replica should end up with; its digest is empty if there is none. */
     public ReplicaVersion getTargetVersion() {
-        return getPhase() != Phase.HALTED && !isRestoringFallback()
+        return getPhase() != Phase.HALTED && !isRestoringStable()
                 ? version
-                : held ? NO_VERSION : history.getRecord().getFallback();
+                : held ? NO_VERSION : history.getRecord().getStable();
     }
 
-    /** Returns the version for replicas that are needed now. Until the new one has passed its trial, it is the earlier one. */
+    /** Returns the version for replicas that are needed now. Until the new one has passed its trial, it is the stable one. */
     public ReplicaVersion getSafeVersion() {
-        return isOnTrial() ? history.getRecord().getFallback() : getTargetVersion();
+        return isOnTrial() ? history.getRecord().getStable() : getTargetVersion();
     }
 
     /** Returns the version for a missing part of the reserve. A larger one that is still rolling may not fit beside the other reserves. */
     public ReplicaVersion getReserveVersion() {
-        return isGrowing() && !fallbackFailed && !getProgress().getTrialSkipped()
-                ? history.getRecord().getFallback()
-                : getSafeVersion();
+        return isGrowing() && !stableFailed ? history.getRecord().getStable() : getSafeVersion();
     }
 
-    /** Returns whether the new version needs more memory than the proven one that it is to replace. */
+    /** Returns whether the new version needs more memory than the stable one that it is to replace. */
     public boolean isGrowing() {
-        RolloutRecord record = history.getRecord();
-        return !held && record.hasFallback() && record.getFallback().getMemoryBytes() < version.getMemoryBytes();
+        return !held
+                && RolloutRecords.getSettledVersion(history.getRecord()).getMemoryBytes() < version.getMemoryBytes();
     }
 
     /** Returns whether replicas of other versions are being replaced. */
     public boolean isReplacing() {
-        return getPhase() == Phase.CANARY || getPhase() == Phase.ROLLING;
+        return getPhase() == Phase.CANARY || (getPhase() == Phase.ROLLING && !awaitingReserve);
     }
 
     /** Returns whether this is the rollout of the active version, and that has yet to pass its trial. */
     public boolean isOnTrial() {
-        return !held
-                && RolloutRecords.isOnTrial(history.getRecord())
-                && history.getRecord().getUnverifiedCount() != 1
-                && !isRestoringFallback();
+        return !held && RolloutRecords.isOnTrial(history.getRecord()) && !isRestoringStable();
     }
 
-    /** Returns whether the trial waits until the proven version has replaced one that was undone or superseded. */
-    private boolean isRestoringFallback() {
+    /** Returns whether the stable version must load, even without requests, because this leader has not seen its signature. */
+    public boolean needsStableReplica() {
+        return isOnTrial()
+                && getProgress().getStage() == Stage.UNCHECKED
+                && !isReturn()
+                && findStableSignature() == null;
+    }
+
+    /** Returns whether the trial waits until the stable version has replaced one that was undone or superseded, or has failed. */
+    private boolean isRestoringStable() {
         RolloutRecord record = history.getRecord();
         return !held
                 && record.getActive().getStage() == Stage.UNCHECKED
-                && history.getServingVersions().size() > 1
-                && !fallbackFailed
-                && record.getFallback().getMemoryBytes() <= version.getMemoryBytes();
+                && record.getOutgoingCount() > 0
+                && (isRollingBack() || !(outgoingVacated || stableFailed || isShrinking()));
     }
 
-    /** Returns whether earlier versions load in turn, and serve nothing, to show which of them is proven. */
-    public boolean isVerifying() {
-        return history.getRecord().getUnverifiedCount() > 0;
+    private boolean isShrinking() {
+        return history.getRecord().getStable().getMemoryBytes() > version.getMemoryBytes();
     }
 
     /** Returns whether gateways may send any request to {@code other}. */
@@ -176,6 +215,15 @@ public final class Rollout {
 
     void recordOutcomes(DigestOutcomes outcomes, long nowNanos) {
         evaluation.recordOutcomes(outcomes, nowNanos);
+    }
+
+    void recordStableOutcomes(DigestOutcomes outcomes) {
+        evaluation.recordStableOutcomes(outcomes);
+    }
+
+    /** Keeps the phase when the record of a complete rollout is dropped, because no other version is left. */
+    void markLoaded() {
+        loadedWithoutRecord = true;
     }
 
     void recordContention() {
@@ -189,7 +237,7 @@ public final class Rollout {
     }
 
     void recordFailure(ReplicaVersion failed, ReplicaFailure failure) {
-        fallbackFailed |= failed.equals(history.getRecord().getFallback());
+        stableFailed |= failed.equals(history.getRecord().getStable());
         if (failed.equals(version)) {
             evaluation.recordFailure(failure);
         }
@@ -199,31 +247,23 @@ public final class Rollout {
     RolloutRecord proposeRecord(Observation replicas, ModelPolicy policy, long nowNanos) {
         RolloutRecord record = history.getRecord();
         Stage stage = getProgress().getStage();
-        Set<ReplicaVersion> loaded = replicas.readyCounts().keySet();
-        boolean replaced = loaded.stream().allMatch(version::equals);
-        replacing = !replaced
-                || (isOnTrial() && replicas.unloadable())
-                || ((replacing || isOnTrial()) && !loaded.isEmpty());
-        waitReason = "";
-        if (stage == Stage.COMPLETE || (held && stage == Stage.HALTED)) {
-            return record;
-        }
         RolloutRecord.Builder next = record.toBuilder();
-        boolean ready = replicas.soakNanos() >= 0;
+        boolean finished = observeProgress(replicas, policy);
         if (!held) {
-            // Removal is final: a replica of the version that is reported afterwards serves nothing and is evicted.
-            boolean retainsUnreported = replicas.reserveMissing() && !ready;
-            next.clearOutgoing()
-                    .addAllOutgoing(record.getOutgoingList().stream()
-                            .filter(other -> retainsUnreported || loaded.contains(other))
-                            .filter(other -> !other.equals(version) || holdsMostReplicas(replicas))
-                            .toList());
+            retainOutgoing(next, replicas);
         }
-        boolean finished = ready && replaced && !replicas.loading();
-        if (!held && !record.hasFallback()) {
-            return ready ? recordProven(next, policy, finished ? Stage.COMPLETE : stage) : next.build();
+        if (!held && !record.hasStable()) {
+            loadedWithoutRecord = finished && !policy.hasRollout();
+            return (finished ? setStage(next, Stage.COMPLETE) : next).build();
         }
-        if (stage == Stage.HALTED || isRestoringFallback()) {
+        if (stage == Stage.COMPLETE) {
+            return judgeFirstRequests(next, replicas);
+        }
+        if (stage == Stage.UNCHECKED && isRollingBack() && history.hasResult(version)) {
+            // Its first requests were at fault.
+            return setStage(next.clearOutgoing(), Stage.ROLLING).build();
+        }
+        if (stage == Stage.HALTED || isRestoringStable()) {
             return next.build();
         }
         String failure = evaluation.findFailure(history.computeBaselineErrorRatio(nowNanos), nowNanos);
@@ -234,22 +274,95 @@ public final class Rollout {
         if (failure != null) {
             return recordHalt(next, replicas, failure);
         }
+        boolean resultRequired = evaluation.isResultRequired(getProgress().getResultRequired());
+        getProgress(next).setResultRequired(resultRequired);
         if (stage == Stage.UNCHECKED && isSignatureChecked(replicas)) {
-            getProgress(next).setStage(Stage.TRIAL);
+            boolean promoted = skipsTrial && !resultRequired;
+            return promoted && finished
+                    ? recordCompletion(next, policy)
+                    : setStage(next, promoted ? Stage.ROLLING : Stage.TRIAL).build();
         }
         // The other gateways' requests may be evidence enough.
         boolean uninformed =
                 !replicas.missingEvidence().isEmpty() && evaluation.countRequests() < ROLLOUT.sufficientRequestCount();
-        boolean soaking = !held && !uninformed && (stage == Stage.TRIAL ? ready : stage == Stage.ROLLING && finished);
+        boolean soaking = !held
+                && !uninformed
+                && (stage == Stage.TRIAL ? replicas.soakNanos() >= 0 : stage == Stage.ROLLING && finished);
         if (!soaking || stage != soakStage) {
             soakStage = stage;
             soakStartNanos = null;
             evaluation.restartVerdict();
         }
-        getProgress(next)
-                .setResultRequired(evaluation.isResultRequired(getProgress().getResultRequired()));
-        waitReason = uninformed ? replicas.missingEvidence() : "";
+        waitReason = uninformed ? replicas.missingEvidence() : waitReason;
         return soaking ? proposeNextStage(next, replicas, policy, nowNanos) : next.build();
+    }
+
+    /** Updates what the planner sees of this rollout. Returns whether the version has replaced every other. */
+    private boolean observeProgress(Observation replicas, ModelPolicy policy) {
+        RolloutRecord record = history.getRecord();
+        Set<ReplicaVersion> loaded = replicas.getLoadedVersions();
+        outgoingVacated =
+                replicas.countReady(record.getStable()) > 0 && Collections.disjoint(loaded, record.getOutgoingList());
+        // Nothing else would load such a model, and its next requests would find the rollout not yet begun.
+        boolean idleOnDemand = isOnTrial()
+                && replicas.idle()
+                && replicas.missingEvidence().isEmpty()
+                && ModelState.getReserveReplicas(policy) == 0
+                && ModelState.getMaxReplicas(policy) > 0;
+        boolean unchecked = getProgress().getStage() == Stage.UNCHECKED;
+        skipsTrial |= idleOnDemand && unchecked;
+        boolean loadsAtOnce = unchecked
+                ? skipsTrial && !needsStableReplica()
+                : idleOnDemand && !getProgress().getResultRequired();
+        boolean replaced = loaded.stream().allMatch(version::equals);
+        boolean loadedAlone = replaced && replicas.soakNanos() >= 0 && !replicas.loading();
+        awaitingReserve = loadedAlone
+                && getProgress().getStage() == Stage.ROLLING
+                && replicas.missingPinnedCount() > 0
+                && history.getServingVersions().size() > 1;
+        replacing = !replaced
+                || awaitingReserve
+                || (isOnTrial() && (replicas.unloadable() || loadsAtOnce))
+                || ((replacing || isOnTrial()) && !loaded.isEmpty());
+        waitReason = awaitingReserve
+                ? "the reserve lacks " + replicas.missingPinnedCount()
+                        + " ready replicas of the new version; add workers, or lower reserve.replicas"
+                : "";
+        return loadedAlone && !awaitingReserve;
+    }
+
+    /** Removal is final: a replica of the version that is reported afterwards serves nothing and is evicted. */
+    private void retainOutgoing(RolloutRecord.Builder next, Observation replicas) {
+        // An outgoing version delays the trial until the stable one is ready, so it is not retained for an unloadable
+        // one.
+        boolean retainsUnreported = replicas.missingPinnedCount() > 0 && !(next.hasStable() && replicas.unloadable());
+        next.clearOutgoing()
+                .addAllOutgoing(history.getRecord().getOutgoingList().stream()
+                        .filter(other -> other.equals(version)
+                                ? holdsMostReplicas(replicas)
+                                : retainsUnreported
+                                        || replicas.getLoadedVersions().contains(other))
+                        .toList());
+    }
+
+    /**
+     * Judges a version that has completed without a result. Failed requests alone do not halt it, because no other version
+     * has had the same inputs: the stable version returns, and the trial that was skipped decides.
+     */
+    private RolloutRecord judgeFirstRequests(RolloutRecord.Builder next, Observation replicas) {
+        if (history.hasResult(version)) {
+            return next.clearStable().build();
+        }
+        String failure = evaluation.findReplicaFailure();
+        if (failure == null && !evaluation.hasFailedRepeatedly()) {
+            return next.build();
+        }
+        RolloutRecord.Builder unproven = RecordChanges.retainProven(next.build(), other -> !other.equals(version));
+        if (failure != null) {
+            return recordHalt(unproven, replicas, failure);
+        }
+        getProgress(unproven).setResultRequired(evaluation.hasErrors());
+        return setStage(unproven.addOutgoing(version), Stage.UNCHECKED).build();
     }
 
     private RolloutRecord proposeNextStage(
@@ -267,8 +380,11 @@ public final class Rollout {
         return switch (verdict.kind()) {
             case FAILED -> recordHalt(next, replicas, verdict.reason());
             case PASSED -> {
-                getProgress(next).setStage(Stage.ROLLING);
-                yield isOnTrial() ? next.build() : recordProven(releaseFallback(next.build()), policy, Stage.COMPLETE);
+                if (!isOnTrial()) {
+                    yield recordCompletion(next, policy);
+                }
+                evaluation.recordPassedTrial();
+                yield setStage(next, Stage.ROLLING).build();
             }
             case PENDING -> {
                 waitReason = verdict.reason();
@@ -279,7 +395,7 @@ public final class Rollout {
 
     private long computeRequiredSoakNanos(boolean idle) {
         long requestCount = evaluation.countRequests();
-        if (!isOnTrial() && !getProgress().getTrialSkipped()) {
+        if (!isOnTrial()) {
             // A canary without a slot, or with a share of very few requests, may have had none.
             return requestCount > 0 || idle ? 0 : ROLLOUT.maxSoakNanos();
         }
@@ -292,6 +408,11 @@ public final class Rollout {
         return held ? record.getCanaryBuilder() : record.getActiveBuilder();
     }
 
+    private RolloutRecord.Builder setStage(RolloutRecord.Builder record, Stage stage) {
+        getProgress(record).setStage(stage);
+        return record;
+    }
+
     /** Going back to a version that has served before may undo a change of the signature. */
     private boolean isReturn() {
         return RolloutRecords.findLastProven(
@@ -301,17 +422,19 @@ public final class Rollout {
                 != null;
     }
 
-    private @Nullable ModelSignature findServingSignature() {
-        return history.findSignature(history.getServingVersions().getFirst());
+    private @Nullable ModelSignature findStableSignature() {
+        return history.findSignature(RolloutRecords.getSettledVersion(history.getRecord()));
     }
 
     private boolean isSignatureChecked(Observation replicas) {
         return history.findSignature(version) != null
-                && (isReturn() || replicas.unloadable() || findServingSignature() != null);
+                // The signature may be known from an earlier attempt, which shows nothing about this one's load.
+                && (!skipsTrial || replicas.soakNanos() >= 0)
+                && (isReturn() || replicas.unloadable() || findStableSignature() != null);
     }
 
     private @Nullable String findBreakingChange() {
-        ModelSignature earlier = findServingSignature();
+        ModelSignature earlier = findStableSignature();
         ModelSignature own = history.findSignature(version);
         String change =
                 earlier == null || own == null || isReturn() ? null : SignatureCheck.findBreakingChange(earlier, own);
@@ -319,12 +442,12 @@ public final class Rollout {
     }
 
     private boolean holdsMostReplicas(Observation replicas) {
-        return replicas.readyCounts().getOrDefault(version, 0)
-                > replicas.readyCounts().getOrDefault(history.getRecord().getFallback(), 0);
+        return replicas.countReady(version)
+                > replicas.countReady(history.getRecord().getStable());
     }
 
     private RolloutRecord recordHalt(RolloutRecord.Builder next, Observation replicas, String reason) {
-        // It has passed its trial with results, and without it the model would be down.
+        // It has passed its trial with results, and the model would be down until the stable version has loaded.
         if (getProgress().getStage() == Stage.ROLLING && history.hasResult(version) && holdsMostReplicas(replicas)) {
             next.addOutgoing(version);
         }
@@ -336,14 +459,13 @@ public final class Rollout {
         return next.build();
     }
 
-    private RolloutRecord recordProven(RolloutRecord.Builder next, ModelPolicy policy, Stage stage) {
-        next.getActiveBuilder().setStage(stage);
-        return new ProvenVersions(history, policy).addVersion(next, version).build();
-    }
-
-    /** After an undo that needed a trial, the fallback is the version that the operator has rejected. */
-    private static RolloutRecord.Builder releaseFallback(RolloutRecord record) {
-        return RolloutRecords.retainProven(record, other -> !record.getUndone() || !other.equals(record.getFallback()))
-                .clearFallback();
+    private RolloutRecord recordCompletion(RolloutRecord.Builder next, ModelPolicy policy) {
+        ReplicaVersion stable = next.getStable();
+        // No undo should lead to the version that the operator has just rejected, or to a first one that never worked.
+        boolean rejected = next.getUndone() || (next.getProvenCount() == 1 && history.hasOnlyFailed(stable));
+        RolloutRecord.Builder completed = RecordChanges.retainProven(
+                setStage(next, Stage.COMPLETE).build(), other -> !rejected || !other.equals(stable));
+        RecordChanges.addProven(completed, policy);
+        return (rejected || history.hasResult(version) ? completed.clearStable() : completed).build();
     }
 }

@@ -1,15 +1,11 @@
 package com.dinvale.modelpool.core.placement.state;
 
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelRouting;
-import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
-import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
-import com.dinvale.modelpool.core.rollout.DigestHistory;
-import com.dinvale.modelpool.core.rollout.InitialRecord;
-import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.Comparator;
@@ -18,11 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Proposes each rollout's next record from the model's replicas, and derives the gateways' routing from the current one. */
+/** Proposes each rollout's next record from the model's replicas, and tells the gateways what follows from the committed one. */
 public final class RolloutTracker {
     /** So many workers get a changed routing at once, for the gateways that do not reach the leader. */
     private static final int RELAY_COUNT = 3;
@@ -33,11 +27,8 @@ public final class RolloutTracker {
     private final long term;
     private final Map<String, RolloutProposal> proposals = new LinkedHashMap<>();
     private final Map<String, ModelRouting> changedRoutings = new LinkedHashMap<>();
-    /** The newest routings of earlier leaders, for the models without a current record. */
-    private final Map<String, ModelRouting> inheritedRoutings = new HashMap<>();
-
-    private RolloutLedger ledger = RolloutLedger.EMPTY;
     private final Map<String, Long> messageNanosByGateway = new HashMap<>();
+    private PolicySnapshot appliedPolicy = PolicySnapshot.NONE;
     private boolean unreported;
     private long lastSequence;
 
@@ -51,26 +42,6 @@ public final class RolloutTracker {
     /** Receives every message of a gateway, heartbeats included. */
     public void recordGatewayMessage(String gatewayId) {
         messageNanosByGateway.put(gatewayId, state.getNanos());
-    }
-
-    /** Receives the routings that a gateway applies. */
-    public void recordRoutings(List<ModelRouting> routings) {
-        routings.stream()
-                .filter(routing -> lacksCurrentRecord(routing.getModel()))
-                .forEach(routing -> inheritedRoutings.merge(
-                        routing.getModel(), routing, BinaryOperator.maxBy(RolloutRecords.ROUTING_ORDER)));
-    }
-
-    /** Returns whether a model has a choice of versions, and no record that is known to be current. */
-    public boolean needsGatewayRoutings() {
-        return state.getModels().stream()
-                .anyMatch(model ->
-                        RolloutRecords.hasVersionChoice(model.getPolicy()) && lacksCurrentRecord(model.getName()));
-    }
-
-    private boolean lacksCurrentRecord(String modelName) {
-        RolloutRecord record = ledger.findRecord(modelName);
-        return record == null || record.getPossiblyOutdated();
     }
 
     /** Finds out, once in each round, whether a gateway may be serving without reporting to this leader. */
@@ -90,29 +61,19 @@ public final class RolloutTracker {
         return unreported;
     }
 
-    /** Takes the committed records, which belong to the policy that the state has. */
-    public void applyLedger(RolloutLedger next) {
-        RolloutLedger previous = ledger;
-        ledger = next;
-        inheritedRoutings.keySet().removeIf(name -> state.findModel(name) == null || !lacksCurrentRecord(name));
-        for (RolloutRecord record : next.listRecords()) {
-            ModelState model = state.findModel(record.getModel());
-            if (model != null && !record.equals(previous.findRecord(record.getModel()))) {
-                applyRecord(model, record);
-            }
-        }
-    }
-
-    private void applyRecord(ModelState model, RolloutRecord record) {
-        model.getHistory().setRecord(record);
-        Stream.concat(Stream.of(model), Stream.ofNullable(state.findHeldCanary(model.getName())))
-                .forEach(changed -> {
-                    changed.markChanged(state.getNanos());
-                    logPhase(changed);
-                });
-        if (!record.getPossiblyOutdated()) {
+    /** Must follow each policy that the state has been given. */
+    public void applyPolicy(PolicySnapshot policy) {
+        for (ModelPolicy changed : policy.compareModels(appliedPolicy).changed()) {
+            ModelState model = Objects.requireNonNull(state.findModel(changed.getName()));
+            Stream.concat(Stream.of(model), Stream.ofNullable(state.findHeldCanary(model.getName())))
+                    .forEach(this::logPhase);
             publishRouting(model);
         }
+        if (appliedPolicy.getRevision() == 0) {
+            // No gateway has a session yet, and each gets these with its own.
+            changedRoutings.clear();
+        }
+        appliedPolicy = policy;
     }
 
     /** Returns the proposals since the previous call. One that is not committed is made again. */
@@ -129,116 +90,30 @@ public final class RolloutTracker {
         return taken;
     }
 
-    public List<ModelRouting> listRoutings() {
+    /** Returns the routings for a gateway's new session: of the models with a choice of versions, or of {@code all}. */
+    public List<ModelRouting> listRoutings(boolean all) {
         return state.getModels().stream()
-                .filter(model -> !model.isHeldCanary())
+                .filter(model -> !model.isHeldCanary() && (all || RolloutRecords.hasVersionChoice(model.getPolicy())))
                 .flatMap(model -> Stream.ofNullable(model.getHistory().findRouting()))
+                .map(routing -> routing.toBuilder()
+                        .setPolicyRevision(appliedPolicy.getRevision())
+                        .build())
                 .toList();
     }
 
     public void updateRollout(ModelState model) {
         Rollout rollout = model.getRollout();
-        if (!lacksCurrentRecord(model.getName())
-                && (proposeProvenVersions(model) || rollout.getPhase() == Rollout.Phase.COMPLETE)) {
+        if (rollout.hasEnded()) {
             return;
         }
         ModelState parent = Objects.requireNonNull(state.findModel(model.getName()));
         ModelPolicy policy = parent.getPolicy();
-        Rollout.Observation replicas = observeReplicas(model, parent);
-        RolloutRecord committed = ledger.findRecord(model.getName());
-        if (lacksCurrentRecord(model.getName())) {
-            RolloutRecord initial = deriveRecord(parent, committed, replicas);
-            // Only the workers can show that a rollout of an earlier release has completed.
-            if (model.isHeldCanary()
-                    || ((initial.hasFallback() || committed != null)
-                            && state.getOccupancies().stream()
-                                    .noneMatch(
-                                            occupancy -> occupancy.getWorker().isAssignable()))) {
-                return;
-            }
-            applyRecord(model, initial);
-        }
-        RolloutRecord current = model.getHistory().getRecord();
-        RolloutRecord next =
-                rollout.isVerifying() ? current : rollout.proposeRecord(replicas, policy, state.getNanos());
-        if (!next.equals(committed)) {
-            proposals.put(model.getName(), new RolloutProposal(policy, committed, next));
+        RolloutRecord next = rollout.proposeRecord(observeReplicas(model, parent), policy, state.getNanos());
+        if (!next.equals(model.getHistory().getRecord())
+                && !RolloutRecords.replaceRecord(policy, next).equals(policy)) {
+            proposals.put(model.getName(), new RolloutProposal(policy, next));
         }
         logPhase(model);
-    }
-
-    /** A version that served under the last routing of this rollout counts as having a ready replica. */
-    private RolloutRecord deriveRecord(
-            ModelState model, @Nullable RolloutRecord outdated, Rollout.Observation replicas) {
-        ModelPolicy policy = model.getPolicy();
-        ReplicaVersion active = model.getRollout().getVersion();
-        Map<ReplicaVersion, Integer> readyCounts = new LinkedHashMap<>(replicas.readyCounts());
-        ModelRouting routing = inheritedRoutings.getOrDefault(model.getName(), ModelRouting.getDefaultInstance());
-        boolean stopped = !routing.getStoppedDigest().isEmpty()
-                && routing.getStoppedDigest().equals(active.getDigest());
-        if (stopped
-                || routing.getCandidate().equals(active)
-                || routing.getServingList().contains(active)) {
-            routing.getServingList().stream()
-                    .filter(version -> model.findArtifact(version.getDigest()) != null)
-                    .forEach(version -> readyCounts.merge(version, 1, Math::max));
-        }
-        DigestHistory history = ledger.parseHistory(policy);
-        RolloutRecord.Builder record = (outdated == null
-                        ? InitialRecord.createRecord(policy, readyCounts, model.getCanaryCount(), history)
-                        : InitialRecord.correctRecord(outdated, policy, readyCounts, model.getCanaryCount(), history))
-                .toBuilder();
-        if (stopped && record.hasFallback()) {
-            record.getActiveBuilder().setResultRequired(true);
-        }
-        return record.build();
-    }
-
-    /** Returns whether a change of the proven versions has been proposed. The stage waits for that. */
-    private boolean proposeProvenVersions(ModelState model) {
-        RolloutRecord committed = ledger.findRecord(model.getName());
-        if (model.isHeldCanary() || committed == null) {
-            return false;
-        }
-        ProvenVersions proven = new ProvenVersions(model.getHistory(), model.getPolicy());
-        RolloutRecord next = model.getRollout().isVerifying()
-                ? proven.verifyNextVersion(isFallbackUnloadable(model))
-                : proven.applyOutcomes();
-        if (next.equals(committed)) {
-            return false;
-        }
-        proposals.put(model.getName(), new RolloutProposal(model.getPolicy(), committed, next));
-        return true;
-    }
-
-    /** A failed fetch says nothing about a version, nor does a lack of capacity that the active one would meet too. */
-    private boolean isFallbackUnloadable(ModelState model) {
-        PlacementEvent failure = model.findLastFailure();
-        return (model.isFailingToLoad(state.getNanos())
-                        && failure != null
-                        && (!failure.cause().equals(EventLog.formatKeyword(ReplicaFailure.Kind.FETCH_FAILED))
-                                || isEarlierArtifactLost(model)))
-                || (lacksCapacity(model)
-                        && (model.getMemoryBytes() > model.getPolicy().getMemoryBytes()
-                                || !model.getRollout()
-                                        .getSafeVersion()
-                                        .getRuntime()
-                                        .equals(model.getPolicy().getRuntime())));
-    }
-
-    /** The version that served would be on a disk. If no disk has the active one either, the store may only be starting. */
-    private boolean isEarlierArtifactLost(ModelState model) {
-        Rollout rollout = model.getRollout();
-        return rollout.isOnTrial()
-                && (!state.getArtifacts()
-                                .getHolders(rollout.getVersion().getDigest())
-                                .isEmpty()
-                        || model.getBackoffs().hasMaxDelay(rollout.getSafeVersion()));
-    }
-
-    private static boolean lacksCapacity(ModelState model) {
-        return Stream.of(Purpose.RESERVE, Purpose.DEMAND)
-                .anyMatch(purpose -> model.getPendingCause(purpose) == PendingCause.NO_CAPACITY);
     }
 
     /** {@code parent} is the model itself, unless that is a held canary. */
@@ -255,25 +130,34 @@ public final class RolloutTracker {
                 loading |= replica.isPinned() && !replica.isReady();
             }
         }
-        List<Replica> serving = state.selectReplicas(parent, Replica::isInService);
-        boolean unavailable = serving.stream().noneMatch(Replica::isReady);
-        // An outgoing version delays the trial until the fallback is ready, so it is not retained for an unloadable
-        // one.
-        boolean reserveMissing = unavailable
-                && parent.getReserveReplicas() > 0
-                && !(parent.getHistory().getRecord().hasFallback() && isFallbackUnloadable(parent));
-        boolean unloadable =
-                unavailable && (parent.isFailingToLoad(nowNanos) || (serving.isEmpty() && lacksCapacity(parent)));
+        boolean idle = !model.getDemand().wasRequestedWithin(PlacementThresholds.ROLLOUT.maxSoakNanos(), nowNanos);
+        List<Replica> inService = state.selectReplicas(parent, Replica::isInService);
+        boolean unloadable = inService.stream().noneMatch(Replica::isReady)
+                && (parent.isFailingToLoad(nowNanos) || (inService.isEmpty() && lacksCapacity(parent, idle)));
+        long pinnedCount = inService.stream()
+                .filter(replica -> replica.isPinned() && replica.isServing())
+                .count();
         return new Rollout.Observation(
                 readyCounts,
                 soakNanos,
                 loading,
-                !model.getDemand().wasRequestedWithin(PlacementThresholds.ROLLOUT.maxSoakNanos(), nowNanos),
+                idle,
                 unloadable,
-                reserveMissing,
+                (int) Math.max(0, parent.getReserveReplicas() - pinnedCount),
                 unreported
                         ? "a gateway does not report to the leader; see 'modelpool gateways'"
                         : describeMissingLink(model));
+    }
+
+    /** Without requests, the check of the signature can wait for capacity that the new version would need too. */
+    private static boolean lacksCapacity(ModelState model, boolean idle) {
+        ReplicaVersion stable = model.getRollout().getSafeVersion();
+        boolean fitsWhereActiveFits =
+                stable.getMemoryBytes() <= model.getPolicy().getMemoryBytes()
+                        && stable.getRuntime().equals(model.getPolicy().getRuntime());
+        return model.getPendingCause(Purpose.RESERVE) == PendingCause.NO_CAPACITY
+                || (model.getPendingCause(Purpose.DEMAND) == PendingCause.NO_CAPACITY
+                        && !(idle && fitsWhereActiveFits));
     }
 
     /** Names a gateway whose requests cannot reach the new version; empty if there is none. */
@@ -293,39 +177,44 @@ public final class RolloutTracker {
 
     private void logPhase(ModelState model) {
         Rollout rollout = model.getRollout();
-        Rollout.Phase phase = rollout.getPhase();
-        Rollout.Phase before = rollout.takeLoggedPhase();
-        if (phase == before) {
+        String phase = rollout.formatPhase();
+        String before = rollout.takeLoggedPhase();
+        if (phase.equals(before)) {
             return;
         }
         model.markChanged(state.getNanos());
-        boolean wasReplacing = before == Rollout.Phase.CANARY || before == Rollout.Phase.ROLLING;
-        if (phase == Rollout.Phase.HALTED || (wasReplacing && phase == Rollout.Phase.COMPLETE)) {
+        boolean wasReplacing = before.equals("canary") || before.equals("rolling");
+        boolean failed = rollout.getPhase() == Rollout.Phase.HALTED || rollout.isRollingBack();
+        if (failed || (wasReplacing && rollout.getPhase() == Rollout.Phase.COMPLETE)) {
             model.retrySearches();
             model.getSlots().clearServiceTimes();
         }
-        if (phase == Rollout.Phase.HALTED || (wasReplacing && phase != Rollout.Phase.LOADING)) {
+        if (failed || (wasReplacing && rollout.getPhase() != Rollout.Phase.LOADING)) {
             events.addEvent(
                     PlacementEvent.Kind.ROLLOUT,
                     "",
                     model.getName(),
                     rollout.getVersion().getDigest(),
                     "",
-                    EventLog.formatKeyword(phase),
+                    phase,
                     rollout.getHaltReason());
         }
     }
 
     /** Follows the rules of a round, which find out whether the model's rollout is blocked. */
     public void updateRouting(ModelState model) {
-        if (model.getRollout().isOnTrial() && model.getHistory().findRouting() != null) {
+        if (model.getRollout().isOnTrial()) {
             publishRouting(model);
         }
     }
 
     private void publishRouting(ModelState model) {
         ModelRouting previous = model.getHistory().findRouting();
-        ModelRouting.Builder next = createRouting(model);
+        ModelRouting.Builder next =
+                RolloutRecords.createRouting(model.getPolicy()).setTerm(term);
+        if (model.getRollout().isOnTrial() && model.getPendingCause(Purpose.ROLLOUT) == PendingCause.NO_CAPACITY) {
+            next.setStoppedDigest(model.getPolicy().getActiveDigest());
+        }
         if (previous != null
                 && next.setSequence(previous.getSequence())
                         .setPolicyRevision(previous.getPolicyRevision())
@@ -353,29 +242,5 @@ public final class RolloutTracker {
                     .limit(RELAY_COUNT)
                     .forEach(assignments::addReplica);
         }
-    }
-
-    private ModelRouting.Builder createRouting(ModelState model) {
-        RolloutRecord record = model.getHistory().getRecord();
-        ReplicaVersion active = record.getActive().getVersion();
-        Stage stage = record.getActive().getStage();
-        ModelRouting.Builder routing =
-                ModelRouting.newBuilder().setModel(model.getName()).setTerm(term);
-        if (model.getRollout().isVerifying()) {
-            return routing.setSuspended(true);
-        }
-        routing.addAllServing(model.getHistory().getServingVersions());
-        if (record.hasFallback() && (stage == Stage.TRIAL || model.getRollout().isServing(active))) {
-            routing.setCandidate(active);
-        }
-        if (record.getCanary().getStage() == Stage.TRIAL) {
-            routing.setCanary(record.getCanary().getVersion());
-        }
-        if (stage == Stage.HALTED
-                || (model.getRollout().isOnTrial()
-                        && model.getPendingCause(Purpose.ROLLOUT) == PendingCause.NO_CAPACITY)) {
-            routing.setStoppedDigest(active.getDigest());
-        }
-        return routing;
     }
 }

@@ -8,8 +8,9 @@ import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
-import com.dinvale.modelpool.core.rollout.RolloutLedger;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -127,7 +128,7 @@ public final class StateWriter {
         assignments.addEviction(replica.getWorker(), name, replica.getVersion(), cause);
     }
 
-    public void applyPolicy(PolicySnapshot next, RolloutLedger ledger) {
+    public void applyPolicy(PolicySnapshot next) {
         for (ModelState model : state.getModels()) {
             ModelPolicy policy = next.findModel(model.getName());
             if (policy == null) {
@@ -137,7 +138,7 @@ public final class StateWriter {
                 state.removeModel(model);
             }
         }
-        next.getPolicy().getModelsList().forEach(policy -> applyModel(policy, ledger));
+        next.getPolicy().getModelsList().forEach(this::applyModel);
         state.setPolicy(next);
         Set<String> cordoned = Set.copyOf(next.getPolicy().getCordonedWorkersList());
         for (Occupancy occupancy : state.getOccupancies()) {
@@ -152,12 +153,12 @@ public final class StateWriter {
         assignments.flushUrgent();
     }
 
-    private void applyModel(ModelPolicy policy, RolloutLedger ledger) {
+    private void applyModel(ModelPolicy policy) {
         ModelState known = state.findModel(policy.getName());
         if (known != null && known.getPolicy().equals(policy)) {
             return;
         }
-        RolloutRecord record = ledger.getRecord(policy);
+        RolloutRecord record = RolloutRecords.getRecord(policy);
         ModelState model = updateModel(known, policy, record, null);
         ModelState canary = state.findHeldCanary(policy.getName());
         if (canary != null && !canary.getPolicy().getActiveDigest().equals(policy.getCanaryDigest())) {
@@ -184,13 +185,15 @@ public final class StateWriter {
         ModelState model = known != null ? known : new ModelState(policy, record, parent, state.getNanos());
         state.putModel(model);
         Rollout before = model.getRollout();
+        ReplicaVersion targetBefore = before.getTargetVersion();
         model.setPolicy(policy, record);
+        boolean retargeted = model.getRollout() != before || !targetBefore.equals(before.getTargetVersion());
         model.markChanged(state.getNanos());
         model.retrySearches();
         for (Replica replica : List.copyOf(state.getReplicas(model))) {
             if (model.findArtifact(replica.getDigest()) == null) {
                 evictReplica(replica, Eviction.Cause.NOT_APPROVED, "the digest was revoked");
-            } else if (model.getRollout() != before && !replica.isPinned()) {
+            } else if (retargeted && !replica.isPinned()) {
                 replica.setRetiring(false, state.getNanos());
             }
         }

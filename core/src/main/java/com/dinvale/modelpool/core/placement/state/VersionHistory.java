@@ -5,7 +5,6 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEM
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.ModelSignature;
-import com.dinvale.modelpool.api.proto.ProvenVersion;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
@@ -32,7 +31,7 @@ final class VersionHistory {
 
     private @Nullable ModelRouting routing;
 
-    /** Returns what the gateways were last told; null until the record is known. */
+    /** Returns what the gateways were last told; null before the first policy. */
     @Nullable
     ModelRouting findRouting() {
         return routing;
@@ -48,7 +47,7 @@ final class VersionHistory {
 
     /** Returns the version with whose errors a new one is compared. */
     ReplicaVersion getBaselineVersion() {
-        return record.hasFallback() ? record.getFallback() : record.getActive().getVersion();
+        return record.hasStable() ? record.getStable() : record.getActive().getVersion();
     }
 
     void setRecord(RolloutRecord next) {
@@ -75,11 +74,10 @@ final class VersionHistory {
         signatures.merge(version, signature, (known, next) -> next.getOutputsCount() == 0 ? known : next);
     }
 
-    /** Returns null if neither a replica nor the record has shown it. */
+    /** Returns null unless a replica has shown it to this leader. */
     @Nullable
     ModelSignature findSignature(ReplicaVersion version) {
-        ProvenVersion proven = RolloutRecords.findLastProven(record, version::equals);
-        return signatures.getOrDefault(version, proven != null && proven.hasSignature() ? proven.getSignature() : null);
+        return signatures.get(version);
     }
 
     /** {@code underEvaluation} keeps the outcomes out of the baseline against which a new version is judged. */

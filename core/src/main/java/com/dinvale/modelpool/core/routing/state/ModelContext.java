@@ -31,7 +31,7 @@ public final class ModelContext {
     public ModelContext(RoutingContext gateway, ModelPolicy policy, IntSupplier waitingCount) {
         this.gateway = gateway;
         this.policy = policy;
-        roles = new VersionRoles(policy, null);
+        roles = new VersionRoles(policy, createRouting());
         this.waitingCount = waitingCount;
         name = policy.getName();
         starvedUntilNanos = gateway.scheduler.getNanos();
@@ -42,8 +42,24 @@ public final class ModelContext {
     }
 
     public void setPolicy(ModelPolicy next) {
+        ModelPolicy previous = policy;
         policy = next;
-        roles = new VersionRoles(next, roles.routing());
+        if (next.equals(previous)) {
+            return;
+        }
+        ModelRouting known = roles.routing();
+        boolean fromLeader = known.getSequence() > 0;
+        roles = new VersionRoles(next, fromLeader && RolloutRecords.hasVersionChoice(next) ? known : createRouting());
+        if (next.hasRollout() && !next.getRollout().equals(previous.getRollout())) {
+            applyRouting(createRouting());
+        }
+    }
+
+    /** Without a record, any routing of a leader takes precedence, because one of release 0.4.0 keeps its records elsewhere. */
+    private ModelRouting createRouting() {
+        return RolloutRecords.createRouting(policy)
+                .setPolicyRevision(policy.hasRollout() ? gateway.getPolicy().getRevision() : 0)
+                .build();
     }
 
     public VersionRoles getRoles() {
@@ -52,8 +68,7 @@ public final class ModelContext {
 
     /** Returns false, and has no effect, unless {@code next} is newer than the routing so far. */
     public boolean applyRouting(ModelRouting next) {
-        ModelRouting known = roles.routing();
-        boolean newer = known == null || RolloutRecords.ROUTING_ORDER.compare(next, known) > 0;
+        boolean newer = RolloutRecords.ROUTING_ORDER.compare(next, roles.routing()) > 0;
         roles = newer ? new VersionRoles(policy, next) : roles;
         return newer;
     }

@@ -9,11 +9,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which versions of one model may get which requests, by the policy and the leader's routing. Either may be the newer.
+ * Which versions of one model may get which requests.
  *
- * @param routing null until one has arrived, which is no later than the first replica of a second version
+ * @param routing follows from the record of {@code policy}, or is the leader's, which may be of another revision
  */
-public record VersionRoles(ModelPolicy policy, @Nullable ModelRouting routing) {
+public record VersionRoles(ModelPolicy policy, ModelRouting routing) {
     /** A version that a replica reports may lack its runtime. */
     public enum Role {
         /** It may get any request. */
@@ -28,12 +28,6 @@ public record VersionRoles(ModelPolicy policy, @Nullable ModelRouting routing) {
 
     public Role getRole(ReplicaVersion version) {
         boolean held = version.getDigest().equals(policy.getCanaryDigest());
-        if (routing == null) {
-            return held ? Role.HELD : Role.SERVING;
-        }
-        if (routing.getSuspended()) {
-            return Role.NONE;
-        }
         if (listServing().stream().anyMatch(serving -> RolloutRecords.matchesVersion(version, serving))) {
             return Role.SERVING;
         }
@@ -45,28 +39,26 @@ public record VersionRoles(ModelPolicy policy, @Nullable ModelRouting routing) {
 
     /** Returns whether a rollout has yet to prove {@code version}, which may be serving already. */
     public boolean isCandidate(ReplicaVersion version) {
-        return routing != null && RolloutRecords.matchesVersion(version, routing.getCandidate());
+        return RolloutRecords.matchesVersion(version, routing.getCandidate());
     }
 
-    /** Returns the serving versions, the proven one first. The active one takes over if the policy has revoked them all. */
+    /** Returns the serving versions, the stable one first. The active one takes over if the policy has revoked them all. */
     public List<ReplicaVersion> listServing() {
         List<String> digests = ModelSchema.listDigests(policy);
-        List<ReplicaVersion> serving = routing == null
-                ? List.of()
-                : routing.getServingList().stream()
-                        .filter(version -> digests.contains(version.getDigest()))
-                        .toList();
-        return serving.isEmpty() ? List.of(RolloutRecords.createVersion(policy, policy.getActiveDigest())) : serving;
+        List<ReplicaVersion> serving = routing.getServingList().stream()
+                .filter(version -> digests.contains(version.getDigest()))
+                .toList();
+        return serving.isEmpty() ? List.of(RolloutRecords.getActiveVersion(policy)) : serving;
     }
 
     /** Returns why the leader will load no replica of {@code digest} for a request that names it, or null if it may. */
     public @Nullable String findLoadObstacle(String digest) {
-        if (routing != null && digest.equals(listServing().getFirst().getDigest())) {
+        if (digest.equals(listServing().getFirst().getDigest())) {
             return null;
         }
         if (!digest.equals(policy.getActiveDigest())) {
             return "only the active digest " + policy.getActiveDigest() + " is loaded";
         }
-        return routing != null && digest.equals(routing.getStoppedDigest()) ? "its rollout is halted or blocked" : null;
+        return digest.equals(routing.getStoppedDigest()) ? "its rollout is halted or blocked" : null;
     }
 }

@@ -16,7 +16,6 @@ import com.dinvale.modelpool.core.placement.state.EventLog;
 import com.dinvale.modelpool.core.placement.state.Shortfall;
 import com.dinvale.modelpool.core.placement.state.StateWriter;
 import com.dinvale.modelpool.core.placement.state.WorkerTracker;
-import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +41,7 @@ class MigrationPlanTest {
                 .setReserveSlots(0.5)
                 .addApprovedBuilder()
                 .setDigest("a");
-        writer.applyPolicy(new PolicySnapshot(policy.build()), RolloutLedger.EMPTY);
+        writer.applyPolicy(new PolicySnapshot(policy.build()));
         NodeMessage.Builder report = NodeMessage.newBuilder();
         report.getWorkerReportBuilder()
                 .addReplicasBuilder()
