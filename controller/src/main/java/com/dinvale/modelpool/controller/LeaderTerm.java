@@ -25,11 +25,13 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     private final SessionRegistry sessions;
     private final Set<Consumer<Throwable>> failureHandlers = new LinkedHashSet<>();
     private Function<Long, CompletableFuture<Void>> fence = _ -> new CompletableFuture<>();
+    private Supplier<Optional<String>> gatewayWaitCause = Optional::empty;
     private ReplicatedState state;
     private CompletableFuture<?> lastWrite;
     private int queuedWriteCount;
@@ -65,6 +68,7 @@ final class LeaderTerm implements LeaderContext, StateWriter {
 
     void startServices(FenceService fenceService, List<LeaderService> otherServices) {
         fence = fenceService::awaitAcknowledgement;
+        gatewayWaitCause = fenceService::findWaitCause;
         services.add(fenceService);
         services.addAll(otherServices);
         services.forEach(service -> service.registerRoutes(routes));
@@ -242,6 +246,7 @@ final class LeaderTerm implements LeaderContext, StateWriter {
                                 + " is committed, but too few gateways have confirmed it; repeat the request, and see 'modelpool gateways'"
                                 + sessions.getRollbackDetector()
                                         .findWaitCause()
+                                        .or(gatewayWaitCause)
                                         .map(cause -> "; " + cause)
                                         .orElse(""))));
         acknowledged.whenComplete((_, _) -> {
@@ -288,6 +293,11 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     @Override
     public long getLastRevokingRevision() {
         return state.message().getLastRevokingRevision();
+    }
+
+    @Override
+    public Optional<String> findGatewayWaitCause() {
+        return gatewayWaitCause.get();
     }
 
     @Override

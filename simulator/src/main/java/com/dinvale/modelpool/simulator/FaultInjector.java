@@ -150,8 +150,12 @@ final class FaultInjector {
         faultCount++;
         GatewayNode replaced = world.selectRandom(world.gateways);
         world.traceEvent(() -> replaced.id + " is replaced");
-        replaced.terminateProcess();
-        scheduleRepair(replaced::killProcess);
+        if (world.drawChance(0.5)) {
+            replaced.killProcess();
+        } else {
+            replaced.terminateProcess();
+            scheduleRepair(replaced::killProcess);
+        }
         world.gateways.remove(replaced);
         GatewayNode successor = world.addGateway();
         scheduleRepair(() -> startNode(successor));

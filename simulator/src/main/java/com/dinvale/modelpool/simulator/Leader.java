@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.*;
 import java.util.function.BooleanSupplier;
@@ -102,6 +103,10 @@ final class Leader implements PolicyLog, LeaderHost {
                 authority.awaitAcknowledgement(revision, () -> onAcknowledged.accept(revision));
             }
         });
+    }
+
+    Optional<String> findWaitCause() {
+        return authority.findWaitCause();
     }
 
     List<LeaseAuthority.GatewayState> listGateways() {

@@ -23,6 +23,7 @@ public final class Simulation {
     private static final int LARGE_GATEWAY_COUNT = 9;
     private static final int WORKER_COUNT = 5;
     private static final double PLACEMENT_RUN_CHANCE = 0.02;
+    private static final double REPLACEMENT_RUN_CHANCE = 0.02;
 
     /** {@code violation} is null if every promise held. */
     public record Result(
@@ -74,6 +75,10 @@ public final class Simulation {
     private void runPhases() {
         if (world.bug == PlantedBug.NONE && world.drawChance(PLACEMENT_RUN_CHANCE)) {
             new PlacementRun(world, operator, faults).runPhases();
+            return;
+        }
+        if (world.bug == PlantedBug.NONE && world.drawChance(REPLACEMENT_RUN_CHANCE)) {
+            new ReplacementRun(world, operator).runPhases();
             return;
         }
         // A run with workers costs several times as much, and the lease and the quotas do not depend on them.

@@ -28,6 +28,7 @@ public final class GatewaysCommand extends AdminCommand {
                 "link_address",
                 "connected",
                 "revision",
+                "voting",
                 "quota_suspended",
                 "declared_stopped",
                 "silent_ms");

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Option;
@@ -174,21 +175,41 @@ public final class StatusCommand extends AdminCommand {
                 .filter(worker -> worker.path("live").asBoolean())
                 .toList();
         return "Leader %s, revision %s, %s%nWorkers: %s live, %s lost, %s cordoned, %s behind the revision%nModels: %s%nPrefetch: %s"
-                .formatted(
-                        status.path("leader").asString(),
-                        revision,
-                        status.path("settled").asBoolean() ? "settled" : "not settled",
-                        live.size(),
-                        status.path("workers").size() - live.size(),
+                        .formatted(
+                                status.path("leader").asString(),
+                                revision,
+                                status.path("settled").asBoolean() ? "settled" : "not settled",
+                                live.size(),
+                                status.path("workers").size() - live.size(),
+                                live.stream()
+                                        .filter(worker ->
+                                                worker.path("cordoned").asBoolean())
+                                        .count(),
+                                live.stream()
+                                        .filter(worker ->
+                                                worker.path("revision").asLong() < revision)
+                                        .count(),
+                                modelCount,
+                                status.at("/prefetch/pending_bytes").asLong(0) > 0
+                                        ? formatPending(status.path("prefetch"))
+                                        : "nothing pending")
+                + formatNames(
+                        "Impaired workers",
                         live.stream()
-                                .filter(worker -> worker.path("cordoned").asBoolean())
-                                .count(),
-                        live.stream()
-                                .filter(worker -> worker.path("revision").asLong() < revision)
-                                .count(),
-                        modelCount,
-                        status.at("/prefetch/pending_bytes").asLong(0) > 0
-                                ? formatPending(status.path("prefetch"))
-                                : "nothing pending");
+                                .filter(worker -> worker.path("impaired").asBoolean())
+                                .map(worker -> worker.path("id")))
+                + formatNames("Failing models", status.path("failing_models").valueStream())
+                + (status.path("gateway_wait_cause").isString()
+                        ? "\nWaiting: " + status.path("gateway_wait_cause").asString()
+                        : "");
+    }
+
+    /** Returns a further line of the summary, unless there are no {@code names}. */
+    private static String formatNames(String label, Stream<JsonNode> names) {
+        List<String> all = names.map(JsonNode::asString).toList();
+        return all.isEmpty()
+                ? ""
+                : "\n" + label + ": " + String.join(", ", all.subList(0, Math.min(all.size(), MAX_ROW_COUNT)))
+                        + (all.size() > MAX_ROW_COUNT ? " and " + (all.size() - MAX_ROW_COUNT) + " more" : "");
     }
 }

@@ -50,6 +50,7 @@ public final class WorkersCommand {
 
         private static String formatState(JsonNode worker) {
             return (worker.path("live").asBoolean() ? "live" : "lost")
+                    + (worker.path("impaired").asBoolean() ? ",impaired" : "")
                     + (worker.path("cordoned").asBoolean() ? ",cordoned" : "")
                     + (worker.path("terminating").asBoolean() ? ",terminating" : "");
         }

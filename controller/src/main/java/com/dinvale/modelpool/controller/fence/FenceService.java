@@ -20,6 +20,7 @@ import com.dinvale.modelpool.core.policy.Author;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -34,6 +35,7 @@ public final class FenceService implements LeaderService {
             String linkAddress,
             boolean connected,
             long revision,
+            boolean voting,
             boolean quotaSuspended,
             boolean declaredStopped,
             long silentMs) {}
@@ -58,6 +60,11 @@ public final class FenceService implements LeaderService {
         return acknowledged;
     }
 
+    /** See {@link LeaseAuthority#findWaitCause}. */
+    public Optional<String> findWaitCause() {
+        return authority.findWaitCause();
+    }
+
     @Override
     public void registerRoutes(AdminRoutes routes) {
         routes.addRoute("GET", "/v1/gateways", _ -> CompletableFuture.completedFuture(listGateways()));
@@ -75,6 +82,7 @@ public final class FenceService implements LeaderService {
                                 state.member().getLinkAddress(),
                                 sessions.containsKey(state.member().getId()),
                                 state.appliedRevision(),
+                                !state.member().getNonvoting(),
                                 state.member().getQuotaSuspended(),
                                 state.member().getDeclaredStopped(),
                                 state.silenceNanos() / 1_000_000))

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The admin routes for status, models, events and workers. */
@@ -43,6 +44,7 @@ final class PlacementRoutes {
             String leader,
             boolean settled,
             List<String> failingModels,
+            @Nullable String gatewayWaitCause,
             ClusterInspector.PrefetchView prefetch,
             Iterator<ObjectNode> workers) {}
 
@@ -88,6 +90,7 @@ final class PlacementRoutes {
                 context.getLeaderId(),
                 planner.isSettled() && failingModels.isEmpty(),
                 failingModels,
+                context.findGatewayWaitCause().orElse(null),
                 planner.createInspector().describePrefetches(),
                 workers.stream()
                         .map(worker -> PlacementJson.createWorker(worker, withReplicas))

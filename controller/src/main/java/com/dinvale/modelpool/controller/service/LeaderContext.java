@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.policy.Author;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
@@ -36,6 +37,9 @@ public interface LeaderContext {
 
     /** Returns the replicated revision below which no gateway can serve any more. */
     long getFencedRevision();
+
+    /** Returns what waits for silent gateways and which command ends that, if too few are left to remove them. */
+    Optional<String> findGatewayWaitCause();
 
     /** Raises the replicated fenced revision, without creating a policy revision. */
     CompletableFuture<Void> commitFencedRevision(long revision);

@@ -164,15 +164,15 @@ final class ApprovalLease {
     }
 
     /**
-     * Ends the recovery of a gateway whose disk is resumable. Every voter must have answered with its own state, so that a
-     * minority of old disks does no harm. One must be caught up: gateways that have all restarted may all have been removed
-     * by force.
+     * Ends the recovery of a gateway whose disk is resumable. All voters but {@link Quorums#getMaxAbsentCount} must have
+     * answered with their own state. One must be caught up: gateways that have all restarted may all have been removed by force.
      */
     void tryResume() {
         if (caughtUp || !registered) {
             return;
         }
         int currentCount = 0;
+        int absentCount = 0;
         boolean hasCaughtUpPeer = false;
         for (GatewayMember voter : voters) {
             Peer peer = peers.get(voter.getId());
@@ -183,13 +183,16 @@ final class ApprovalLease {
                 currentCount++;
             } else if (!voter.getDeclaredStopped()) {
                 if (peer == null || !hasNothingNewer(peer) || !hasOwnState(peer, voter)) {
-                    return;
+                    absentCount++;
+                } else {
+                    hasCaughtUpPeer |= peer.latest.getCaughtUp();
+                    currentCount++;
                 }
-                hasCaughtUpPeer |= peer.latest.getCaughtUp();
-                currentCount++;
             }
         }
-        caughtUp = hasCaughtUpPeer && currentCount >= Quorums.getMajoritySize(voters.size());
+        caughtUp = hasCaughtUpPeer
+                && absentCount <= Quorums.getMaxAbsentCount(voters.size())
+                && currentCount >= Quorums.getMajoritySize(voters.size());
     }
 
     private static boolean hasOwnState(Peer peer, GatewayMember voter) {

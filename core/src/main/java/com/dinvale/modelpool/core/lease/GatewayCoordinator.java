@@ -241,9 +241,10 @@ public final class GatewayCoordinator {
     /** The leader does not shrink the set to one gateway at once, so this one waits only until its share has passed on. */
     private boolean isRetainedAsSecondMember() {
         Policy applied = getPolicy().getPolicy();
-        return applied.getGatewaysCount() == 2
+        List<GatewayMember> voters = GatewayMembers.listVoters(applied.getGatewaysList());
+        return voters.size() == 2
                 && !RevocationFence.isGatewayChangePending(applied, fencedRevision)
-                && applied.getGatewaysList().stream()
+                && voters.stream()
                         .allMatch(member ->
                                 member.getQuotaSuspended() == member.getId().equals(self.getId()));
     }
@@ -388,7 +389,7 @@ public final class GatewayCoordinator {
             GatewayMember member = listedPeers.get(peer.id);
             return member == null || !GatewayMembers.matchesSender(member, peer.latest);
         });
-        silences.onPolicy(next.getPolicy());
+        silences.onPolicy(next.getPolicy(), clock.getNanos());
         memberIds.clear();
         for (GatewayMember member : next.getPolicy().getGatewaysList()) {
             if (!member.getId().equals(self.getId())) {
@@ -500,6 +501,7 @@ public final class GatewayCoordinator {
                 .setAppliedRevision(policy.getStoredRevision())
                 .setPolicyVersion(policy.getAppliedVersion())
                 .addAllDisputedGatewayIds(silences.listDisputedIds())
+                .putAllSilenceNanosByGatewayId(silences.measureSilences(self.getId(), nowNanos))
                 .setLeaving(leaveDeadlineNanos != 0)
                 .setRenewalNanos(renew ? nowNanos : 0)
                 .setProbe(lastProbe)

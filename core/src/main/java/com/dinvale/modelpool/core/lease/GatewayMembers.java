@@ -38,9 +38,7 @@ public final class GatewayMembers {
     }
 
     static boolean matchesSender(GatewayMember member, LeaseRequestMessage report) {
-        // A member that release 0.3.0 has registered has no id by which to recognize its successor.
-        return (member.getStorageId() == 0 && member.getSocketId() == 0 && report.getStorageId() != 0)
-                || matchesProcess(member, report.getLinkAddress(), report.getStorageId(), report.getSocketId());
+        return matchesProcess(member, report.getLinkAddress(), report.getStorageId(), report.getSocketId());
     }
 
     /** Returns whether {@code member} lets {@code process} serve without another registration. */

@@ -35,6 +35,11 @@ final class GatewayRecord {
         }
     }
 
+    /** Returns a time between which and its latest report the incarnation has not heard the gateway {@code peerId}. */
+    long getLastContactNanos(String peerId) {
+        return lastHeardNanos - latest.getSilenceNanosByGatewayIdOrDefault(peerId, 0);
+    }
+
     long getAppliedRevision() {
         return firstReportNanosByRevision.isEmpty() ? 0 : firstReportNanosByRevision.lastKey();
     }

@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the policy's set of gateways in line with those that run. One change may add and remove many gateways, and the
- * next one starts only when it is fenced. While it cannot be, new gateways are added without a vote.
+ * next one starts only when it is fenced.
+ *
+ * <p>A new gateway first becomes a member without a vote or a quota share, which lets it serve at once. The fence of that
+ * change ends only when every other member has answered or has lost its lease. The next change therefore knows the silent
+ * members, and passes the vote and the share of one of them to the new gateway.
  */
 final class GatewayRegistry {
 
@@ -156,7 +160,7 @@ final class GatewayRegistry {
                 .toList();
     }
 
-    private boolean canFence(List<GatewayMember> members) {
+    boolean canFence(List<GatewayMember> members) {
         List<GatewayMember> silent = listSilentMembers(members);
         return hasLiveBlockingSet(members)
                 || silent.stream()
@@ -182,20 +186,53 @@ final class GatewayRegistry {
                         member.toBuilder()
                                 .setQuotaSuspended(
                                         member.getQuotaSuspended() || silenceNanos >= THRESHOLDS.suspensionNanos())
-                                .setNonvoting(false)
                                 .build());
             }
         }
-        records.forEach((id, record) -> {
-            if (members.containsKey(id) ? isLive(record) : canRegister(record, members.size())) {
+        boolean hasVoter = members.values().stream().anyMatch(member -> !member.getNonvoting());
+        int promotionCount = 0;
+        for (Map.Entry<String, GatewayRecord> entry : records.entrySet()) {
+            GatewayMember known = members.get(entry.getKey());
+            GatewayRecord record = entry.getValue();
+            if (known == null ? canRegister(record, members.size()) : isLive(record)) {
+                // A share that is granted while no change can be fenced only lowers those of the others.
+                boolean promoted = !hasVoter || (known != null && canFence);
+                boolean nonvoting = !promoted && (known == null || known.getNonvoting());
+                boolean suspended = !promoted && (known == null || known.getQuotaSuspended());
+                promotionCount += known != null && known.getNonvoting() && !nonvoting ? 1 : 0;
                 members.put(
-                        id,
-                        createMember(id, record)
-                                .setQuotaSuspended(record.latest.getDraining())
+                        entry.getKey(),
+                        createMember(entry.getKey(), record)
+                                .setNonvoting(nonvoting)
+                                .setQuotaSuspended(suspended || record.latest.getDraining())
                                 .build());
             }
-        });
-        return canFence ? removeLeavingGateways(List.copyOf(members.values())) : List.copyOf(members.values());
+        }
+        if (!canFence) {
+            return List.copyOf(members.values());
+        }
+        demoteSilentVoters(members, promotionCount);
+        return removeLeavingGateways(List.copyOf(members.values()));
+    }
+
+    /**
+     * Takes the votes of up to {@code promotionCount} silent voters, and of those beyond {@code demotionNanos}. Until then a
+     * voter may be restarting, and is needed for a majority if the controllers and another gateway fail. Two voters remain,
+     * because each of two can fence the other.
+     */
+    private void demoteSilentVoters(Map<String, GatewayMember> members, int promotionCount) {
+        List<GatewayMember> voters = GatewayMembers.listVoters(List.copyOf(members.values()));
+        List<GatewayMember> silent = listSilentMembers(voters).stream()
+                .sorted(Comparator.comparingLong(this::getSilenceNanos).reversed())
+                .limit(Math.max(0, voters.size() - 2))
+                .toList();
+        for (int index = 0; index < silent.size(); index++) {
+            GatewayMember voter = silent.get(index);
+            if (getSilenceNanos(voter)
+                    >= (index < promotionCount ? THRESHOLDS.suspensionNanos() : THRESHOLDS.demotionNanos())) {
+                members.put(voter.getId(), voter.toBuilder().setNonvoting(true).build());
+            }
+        }
     }
 
     /**
@@ -209,14 +246,14 @@ final class GatewayRegistry {
                     return record != null && record.latest.getLeaving();
                 })
                 .toList();
-        if (leaving.size() == members.size()) {
+        if (leaving.containsAll(GatewayMembers.listVoters(members))) {
             return List.of();
         }
         List<GatewayMember> remaining = members;
         for (GatewayMember member : leaving) {
             List<GatewayMember> others =
                     remaining.stream().filter(other -> !other.equals(member)).toList();
-            if (others.size() > 1 && canFence(others)) {
+            if (GatewayMembers.listVoters(others).size() > 1 && canFence(others)) {
                 remaining = others;
             }
         }
@@ -225,10 +262,9 @@ final class GatewayRegistry {
 
     /** A gateway without a vote or a share changes no quorum, so it need not wait for the pending change. It borrows quota. */
     private List<GatewayMember> planNonvotingGateways(Policy policy) {
-        if (canFence(policy.getPreviousGatewaysList())) {
-            return policy.getGatewaysList();
-        }
-        // An entry with the same id stays, because its process may still serve.
+        // An entry with the same id stays, because its process may still serve. The next change replaces it, if one can
+        // follow.
+        boolean canFence = canFence(policy.getPreviousGatewaysList());
         List<GatewayMember> members = new ArrayList<>(policy.getGatewaysList());
         records.forEach((id, record) -> {
             GatewayMember added = createMember(id, record)
@@ -236,7 +272,10 @@ final class GatewayRegistry {
                     .setNonvoting(true)
                     .build();
             if (canRegister(record, members.size())
-                    && members.stream().noneMatch(member -> GatewayMembers.isRegistrationOf(member, added))) {
+                    && members.stream()
+                            .noneMatch(member -> canFence
+                                    ? member.getId().equals(id)
+                                    : GatewayMembers.isRegistrationOf(member, added))) {
                 members.add(added);
             }
         });
@@ -269,12 +308,13 @@ final class GatewayRegistry {
             GatewayMember previous = remaining.remove(member.getId());
             if (previous == null
                     || previous.getDeclaredStopped() != member.getDeclaredStopped()
-                    || previous.getNonvoting() != member.getNonvoting()
                     || !previous.getZone().equals(member.getZone())
                     || previous.getStorageId() != member.getStorageId()
                     || previous.getSocketId() != member.getSocketId()
                     || !previous.getLinkAddress().equals(member.getLinkAddress())) {
                 parts.add("registered " + member.getId() + (member.getNonvoting() ? " without a vote" : ""));
+            } else if (previous.getNonvoting() != member.getNonvoting()) {
+                parts.add((member.getNonvoting() ? "suspended" : "granted") + " the vote of " + member.getId());
             } else {
                 parts.add((member.getQuotaSuspended() ? "suspended" : "restored") + " the quota share of "
                         + member.getId());

@@ -65,11 +65,47 @@ public final class LeaseAuthority {
     /** Runs {@code callback} once the committed {@code revision} may be acknowledged. Returns a handle that cancels it. */
     public Scheduler.Timer awaitAcknowledgement(long revision, Runnable callback) {
         Acknowledgement acknowledgement =
-                new Acknowledgement(revision, Math.min(revision, log.getLastRevokingRevision()), callback);
+                new Acknowledgement(revision, Math.min(revision, getLastFencingRevision()), callback);
         acknowledgements.add(acknowledgement);
         fence.addTarget(acknowledgement.fencedRevision());
         onPolicy();
         return () -> acknowledgements.remove(acknowledgement);
+    }
+
+    /** Until a change of voters is fenced, a blocking set of the new voters does not intersect a majority of the old ones. */
+    private long getLastFencingRevision() {
+        Policy policy = log.getPolicy();
+        boolean sameVoters =
+                listVoterIds(policy.getGatewaysList()).equals(listVoterIds(policy.getPreviousGatewaysList()));
+        return RevocationFence.isGatewayChangePending(policy, log.getFencedRevision()) && !sameVoters
+                ? Math.max(log.getLastRevokingRevision(), policy.getPreviousGatewaysRevision() + 1)
+                : log.getLastRevokingRevision();
+    }
+
+    private static List<String> listVoterIds(List<GatewayMember> members) {
+        return GatewayMembers.listVoters(members).stream()
+                .map(GatewayMember::getId)
+                .toList();
+    }
+
+    /** Returns what waits for the silent gateways and how to end that, if too few gateways are left to remove them. */
+    public Optional<String> findWaitCause() {
+        Policy policy = log.getPolicy();
+        boolean pending = RevocationFence.isGatewayChangePending(policy, log.getFencedRevision());
+        List<GatewayMember> silent = listGateways().stream()
+                .filter(GatewayState::isRemovable)
+                .map(GatewayState::member)
+                .toList();
+        if (silent.isEmpty()
+                || (registry.canFence(policy.getGatewaysList())
+                        && (!pending || registry.canFence(policy.getPreviousGatewaysList())))) {
+            return Optional.empty();
+        }
+        List<String> ids = silent.stream().map(GatewayMember::getId).distinct().toList();
+        return Optional.of("the gateways " + ids + " are silent, and too few are left to prove that they do not serve"
+                + " behind a partition. Meanwhile changes get 503, and their shares of the non-critical quotas are unused."
+                + " Restart them with their data directories, or make sure that all of them are stopped and run:"
+                + " modelpool gateways remove " + String.join(" ", ids) + " --force");
     }
 
     /** Must be called after each committed policy change. */

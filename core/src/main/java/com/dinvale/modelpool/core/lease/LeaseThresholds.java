@@ -12,6 +12,7 @@ package com.dinvale.modelpool.core.lease;
  * @param relayIntervalNanos spaces the requests for a peer's policy or directory, which can be megabytes
  * @param probeIntervalNanos the leader repeats an unanswered probe of a fence, and reviews the gateways, this often
  * @param suspensionNanos a silent gateway's quota share passes to the others after this time
+ * @param demotionNanos a silent gateway that no other has replaced loses its vote after this time
  * @param removalNanos a silent gateway is removed after this time, which outlasts a restart
  * @param retentionNanos a gateway that has drained, or is not registered, is forgotten after this silence
  * @param resumeNanos a restarted gateway looks for the leader this long before it relies on its disk
@@ -27,6 +28,7 @@ record LeaseThresholds(
         long relayIntervalNanos,
         long probeIntervalNanos,
         long suspensionNanos,
+        long demotionNanos,
         long removalNanos,
         long retentionNanos,
         long resumeNanos,
@@ -43,6 +45,7 @@ record LeaseThresholds(
             /* relayIntervalNanos= */ 250 * MILLISECOND,
             /* probeIntervalNanos= */ 50 * MILLISECOND,
             /* suspensionNanos= */ 1500 * MILLISECOND,
+            /* demotionNanos= */ 10_000 * MILLISECOND,
             /* removalNanos= */ 30_000 * MILLISECOND,
             /* retentionNanos= */ 10_000 * MILLISECOND,
             /* resumeNanos= */ 2000 * MILLISECOND,

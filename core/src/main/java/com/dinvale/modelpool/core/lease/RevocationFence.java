@@ -17,8 +17,9 @@ import java.util.function.Consumer;
  * Decides when no gateway can serve below a revision any more, and commits that as the fenced revision.
  *
  * <p>A revision is fenced at time p if, in each set of gateways that an unfenced older revision names, either every
- * gateway had applied it by p, or a blocking set had applied it one lease before p. Only incarnations that answer a probe
- * sent at p or later count, because a gateway that restarts may have lost its disk.
+ * gateway had applied it by p, or a blocking set had applied it by p, and had for one lease before p renewed no lease below
+ * it. A gateway renews no such lease once it has applied the revision, nor while it does not hear those that lack it. Only
+ * incarnations that answer a probe sent at p or later count, because a gateway that restarts may have lost its disk.
  */
 final class RevocationFence {
 
@@ -28,6 +29,9 @@ final class RevocationFence {
     private final Consumer<LeaseReplyMessage.Builder> broadcast;
     private final Runnable onFenced;
     private final NavigableSet<Long> targetRevisions = new TreeSet<>();
+    /** Every lease that an earlier leader has granted was requested before this time. */
+    private final long termStartNanos;
+
     private long provenRevision;
     private long lastProbeNanos;
     private boolean committing;
@@ -43,6 +47,7 @@ final class RevocationFence {
         this.records = records;
         this.broadcast = broadcast;
         this.onFenced = onFenced;
+        termStartNanos = clock.getNanos();
     }
 
     /** Whether gateways may still serve under {@code policy.previous_gateways}. */
@@ -104,25 +109,41 @@ final class RevocationFence {
     }
 
     private boolean isSetFenced(List<GatewayMember> members, long revision, long atNanos, long minProbedNanos) {
-        int appliedCount = 0;
-        for (GatewayMember member : members) {
-            GatewayRecord record = GatewayRecord.findRecord(records, member);
-            if (isPresumedStopped(member, atNanos) && isDeclarationConfirmed(member, members, atNanos)) {
-                // It cannot serve, but it does not shrink the blocking set: stale gateways still count it as a voter.
-                appliedCount++;
-            } else if (record != null && record.probedNanos >= minProbedNanos) {
-                long appliedNanos = record.getAppliedNanos(revision);
-                // The process at the registered address may be paused rather than gone, so its lease must run out.
-                boolean sameAddress = record.latest.getLinkAddress().equals(member.getLinkAddress());
-                appliedCount += appliedNanos <= atNanos - (sameAddress ? 0 : LeaseTiming.FENCE_WAIT_NANOS) ? 1 : 0;
-            }
-        }
-        return appliedCount == members.size()
+        List<GatewayMember> unconfirmed = members.stream()
+                .filter(member -> !hasConfirmed(member, revision, atNanos, minProbedNanos))
+                .toList();
+        // A stopped gateway cannot serve, but it does not shrink the blocking set: stale gateways count it as a voter.
+        return unconfirmed.stream()
+                        .allMatch(member ->
+                                isPresumedStopped(member, atNanos) && isDeclarationConfirmed(member, members, atNanos))
                 || Quorums.hasBlockingSet(
                         members,
                         records,
                         record -> record.probedNanos >= minProbedNanos
-                                && record.getAppliedNanos(revision) <= atNanos - LeaseTiming.FENCE_WAIT_NANOS);
+                                && record.getAppliedNanos(revision) <= atNanos
+                                && Math.min(record.getAppliedNanos(revision), getLastContactNanos(record, unconfirmed))
+                                        <= atNanos - LeaseTiming.FENCE_WAIT_NANOS);
+    }
+
+    private boolean hasConfirmed(GatewayMember member, long revision, long atNanos, long minProbedNanos) {
+        GatewayRecord record = GatewayRecord.findRecord(records, member);
+        if (record == null || record.probedNanos < minProbedNanos) {
+            return false;
+        }
+        // The process at the registered address may be paused rather than gone, so its lease must run out.
+        boolean sameAddress = record.latest.getLinkAddress().equals(member.getLinkAddress());
+        return record.getAppliedNanos(revision) <= atNanos - (sameAddress ? 0 : LeaseTiming.FENCE_WAIT_NANOS);
+    }
+
+    /** Returns a time after which neither a leader nor {@code witness} has heard a process with the id of one of {@code members}. */
+    private long getLastContactNanos(GatewayRecord witness, List<GatewayMember> members) {
+        long contactNanos = termStartNanos;
+        for (GatewayMember member : members) {
+            GatewayRecord record = records.get(member.getId());
+            contactNanos = Math.max(contactNanos, record == null ? 0 : record.lastHeardNanos);
+            contactNanos = Math.max(contactNanos, witness.getLastContactNanos(member.getId()));
+        }
+        return contactNanos;
     }
 
     private boolean isPresumedStopped(GatewayMember member, long atNanos) {

@@ -1,11 +1,14 @@
 package com.dinvale.modelpool.core.lease;
 
+import static com.dinvale.modelpool.core.lease.LeaseThresholds.THRESHOLDS;
+
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.LeaseGrant;
 import com.dinvale.modelpool.api.proto.Policy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -28,7 +31,11 @@ final class SilenceTracker {
 
     private List<GatewayMember> declaredMembers = List.of();
 
+    /** When each listed gateway was last heard, or was first listed. Any process with the id counts. */
+    private final Map<String, Long> contactNanosById = new HashMap<>();
+
     void recordContact(GatewayMembers.Key peer, long nowNanos) {
+        contactNanosById.put(peer.id(), nowNanos);
         silences.put(peer, new Silence(nowNanos, Long.MAX_VALUE));
     }
 
@@ -37,11 +44,26 @@ final class SilenceTracker {
         silences.replaceAll((_, silence) -> silence.applyGrant(grant));
     }
 
-    void onPolicy(Policy policy) {
+    void onPolicy(Policy policy, long nowNanos) {
         List<GatewayMember> members = GatewayMembers.listCurrentAndPrevious(policy);
         silences.keySet().retainAll(members.stream().map(GatewayMembers::getKey).collect(Collectors.toSet()));
+        contactNanosById
+                .keySet()
+                .retainAll(members.stream().map(GatewayMember::getId).collect(Collectors.toSet()));
+        members.forEach(member -> contactNanosById.putIfAbsent(member.getId(), nowNanos));
         declaredMembers =
                 members.stream().filter(GatewayMember::getDeclaredStopped).toList();
+    }
+
+    /** Returns for how long each silent gateway other than {@code ownId} has not been heard. */
+    Map<String, Long> measureSilences(String ownId, long nowNanos) {
+        Map<String, Long> silenceNanosById = new TreeMap<>();
+        contactNanosById.forEach((id, contactNanos) -> {
+            if (nowNanos - contactNanos > THRESHOLDS.silenceNanos() && !id.equals(ownId)) {
+                silenceNanosById.put(id, nowNanos - contactNanos);
+            }
+        });
+        return silenceNanosById;
     }
 
     /** Returns the gateways that may have been heard after they were declared stopped. */
