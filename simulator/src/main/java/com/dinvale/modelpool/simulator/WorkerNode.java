@@ -45,6 +45,8 @@ final class WorkerNode extends Node {
 
     /** Whether most executions on this worker have a fault. */
     boolean faulty;
+    /** Whether every execution on this worker ends with an error. */
+    boolean failing;
 
     /** May be replaced before the worker starts. */
     WorkerSpec spec;
@@ -265,9 +267,11 @@ final class WorkerNode extends Node {
                 }
                 Fault fault = defect == Defect.REJECTING
                         ? Fault.INVALID_INPUT
-                        : world.drawChance(faulty ? 0.7 : world.unusualRequestChance / 8)
-                                ? world.selectRandom(List.of(Fault.values()))
-                                : null;
+                        : failing
+                                ? Fault.ERROR
+                                : world.drawChance(faulty ? 0.7 : world.unusualRequestChance / 8)
+                                        ? world.selectRandom(List.of(Fault.values()))
+                                        : null;
                 Completed.Status status = switch (fault) {
                     case INVALID_INPUT -> Completed.Status.INVALID_INPUT;
                     case ERROR -> Completed.Status.MODEL_FAILED;

@@ -15,6 +15,8 @@ import com.dinvale.modelpool.core.WorkerClockListener;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import com.dinvale.modelpool.core.lease.StoredPolicy;
 import com.dinvale.modelpool.core.quota.TokenCallback;
+import com.dinvale.modelpool.core.routing.LinkProbe;
+import com.dinvale.modelpool.core.routing.LinkProber;
 import com.dinvale.modelpool.core.routing.PayloadHost;
 import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.core.routing.RouterHost;
@@ -56,6 +58,7 @@ public final class GatewayCore<P> {
     private final Router<P> router;
     private final SlowGatewayDetector slowDetector;
     private final GatewayCoordinator coordinator;
+    private final LinkProber linkProber;
     private final WorkerSilence workerSilence = new WorkerSilence();
 
     /**
@@ -75,6 +78,8 @@ public final class GatewayCore<P> {
         this.host = host;
         gatewayId = options.gatewayId();
         router = new Router<>(scheduler, random, new RoutingSide(), options);
+        linkProber = new LinkProber(
+                scheduler, report -> host.sendToLeader(NodeMessage.newBuilder().setLinkProbeReport(report)));
         slowDetector = new SlowGatewayDetector(scheduler, host);
         coordinator = new GatewayCoordinator(
                 gatewayId,
@@ -123,7 +128,9 @@ public final class GatewayCore<P> {
 
     public void onLeaderMessage(ControllerMessage message) {
         coordinator.onLeaderMessage(message);
-        if (message.hasBlockedModels()) {
+        if (message.hasProbedWorkers()) {
+            linkProber.setWorkers(message.getProbedWorkers());
+        } else if (message.hasBlockedModels()) {
             router.applyBlockedModels(message.getBlockedModels());
         } else if (message.hasModelRoutings()) {
             router.applyRoutings(message.getModelRoutings());
@@ -146,6 +153,7 @@ public final class GatewayCore<P> {
         router.close();
         coordinator.close();
         slowDetector.close();
+        linkProber.stopProbes();
     }
 
     private final class RoutingSide implements RouterHost<P> {
@@ -177,6 +185,11 @@ public final class GatewayCore<P> {
         @Override
         public WorkerClockListener createClockListener(String workerId, long startNanos, Runnable onRoutable) {
             return coordinator.createClockListener(workerId, startNanos, onRoutable);
+        }
+
+        @Override
+        public void onLinkOpened(LinkProbe probe) {
+            linkProber.addLink(probe);
         }
 
         @Override
@@ -238,6 +251,7 @@ public final class GatewayCore<P> {
 
         @Override
         public void onWorkerDirectory(WorkerDirectory changes) {
+            changes.getRemovedWorkerIdsList().forEach(linkProber::removeWorker);
             host.onWorkerDirectory(changes);
         }
 

@@ -120,7 +120,9 @@ public final class LeaderCore implements AutoCloseable {
 
     /** Receives every message after the hello, heartbeats included. */
     public void onMessage(String nodeId, NodeMessage message) {
-        if (message.hasDemandReport()) {
+        if (message.hasLinkProbeReport()) {
+            planner.getWorkers().getImpairments().applyReport(nodeId, message.getLinkProbeReport());
+        } else if (message.hasDemandReport()) {
             planner.onDemandReport(nodeId, message.getDemandReport());
         } else if (gatewayIds.contains(nodeId)) {
             planner.getRollouts().recordGatewayMessage(nodeId);
@@ -158,6 +160,11 @@ public final class LeaderCore implements AutoCloseable {
             return;
         }
         planner.planRound();
+        planner.getWorkers()
+                .getImpairments()
+                .takeProbedWorkers()
+                .ifPresent(
+                        workers -> sendToGateways(ControllerMessage.newBuilder().setProbedWorkers(workers)));
         publishRoutings();
         commitProposals();
         BlockedModels next = planner.listBlockedModels();

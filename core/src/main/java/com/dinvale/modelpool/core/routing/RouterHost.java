@@ -43,4 +43,7 @@ public interface RouterHost<P> extends PayloadHost<P> {
     void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback);
 
     void reportDemand(DemandReport report);
+
+    /** A link to a worker has opened, and {@code probe} can measure its stalls. */
+    default void onLinkOpened(LinkProbe probe) {}
 }

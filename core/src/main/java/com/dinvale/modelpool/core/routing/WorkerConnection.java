@@ -36,6 +36,7 @@ public final class WorkerConnection<P> {
     private final Set<WorkerConnection<P>> connections;
     private final WorkerSession<P> session;
     private final PolicyRelay relay;
+    private final LinkProbe linkProbe;
     private List<LoadTracker> loadTrackers = List.of();
     private List<ReadyReplica> replicas = List.of();
     private @Nullable ReplicaTable table;
@@ -59,7 +60,10 @@ public final class WorkerConnection<P> {
         demand = shared.demand();
         session = new WorkerSession<>(context, channel, connections::size, this::onClosed);
         relay = new PolicyRelay(context, session);
+        linkProbe =
+                new LinkProbe(workerId, session, () -> replicas.forEach(ready -> ready.replica.health.markSuspect()));
         connections.add(this);
+        host.onLinkOpened(linkProbe);
     }
 
     /** {@code payload} is read only from a {@code Completed}, and only during this call. */
@@ -76,6 +80,7 @@ public final class WorkerConnection<P> {
             List.copyOf(connections).forEach(WorkerConnection::startLivenessCheck);
         }
         host.onWorkerMessage();
+        linkProbe.onMessage(message);
         session.onMessage(message, payload);
         if (message.hasProbeReply()) {
             for (ReadyReplica ready : replicas) {

@@ -153,6 +153,10 @@ final class WorkerSession<P> {
         }
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     boolean isSilentSince(long sinceNanos) {
         return lastMessageNanos - sinceNanos <= 0;
     }
