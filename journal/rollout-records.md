@@ -1,5 +1,7 @@
 # Rollout records: replicate the decision, and route by it
 
+[Committed rollouts](committed-rollouts.md) have since moved the records into the policy, and deleted the guessing for data without one.
+
 ## Problem
 
 Black-box tests found 22 bugs in rollouts, with four causes: the state was only in the leader's memory, the absence of counted errors passed for health,

@@ -10,10 +10,10 @@
 Taking it out always was tried first. In a model-run black-box test, 25 inputs that every version fails then stopped a critical model for a whole load, and for good
 where the proven version no longer loaded.
 
-**No fix is possible** for the rest: until the proven version has loaded, a request gets either the halted version or no result. That version is approved, has passed its trial, and
-halts only on failures, which callers see. Refusing would let one client's inputs stop a critical model. A revocation stops it at once.
+That left a rollout `halted` while its version still gave results. Until the stable version has loaded, a request gets either the failing version or no result, and refusing would let one
+client's inputs stop a critical model. So a halt now has two steps. The rollout is `rolling_back` while the version serves, and `halted` only once its removal from service is committed.
+The same requests get the same results as before; what has changed is that `halted`, its event and the exit of `rollout status --wait` guarantee that no further result follows. A revocation stops the version at once.
 
-**Cost:** Up to half of the reserve is missing for one load of the proven version.
+**Cost:** Up to half of the reserve is missing for one load of the stable version.
 
-**Test:** `RolloutOutcomeTest.versionThatHaltsWhileRollingGetsNoFurtherRequest` and `versionThatHaltsAfterReplacingEveryReplicaServesOnlyUntilTheProvenOneHasLoaded`.
-`versionThatHaltsWithoutAProvenReplicaGivesNoResult` is expected to fail.
+**Test:** `RolloutOutcomeTest`: `versionThatHaltsWhileRollingGetsNoFurtherRequest`, `versionThatHaltsAfterReplacingEveryReplicaServesOnlyUntilTheProvenOneHasLoaded` and `versionThatHaltsWithoutAProvenReplicaGivesNoResult`.

@@ -10,4 +10,4 @@
 It stays in service, also as the fallback of a later rollout. A first fix fell back on the version before it after three errors, and a model-run
 black-box test brought a retired digest back with two faulty requests.
 
-**Test:** `RolloutRecordTest.versionThatCompletedWithoutRequestsAndThenOnlyFailedIsNotProven` and `firstVersionIsProvenAgainByAResult`; `inputsThatEveryVersionFailsReviveNoRetiredDigest`.
+**Test:** `RolloutRecordTest.versionThatCompletedWithoutRequestsAndThenOnlyFailedIsNotProven` and `IdleRolloutTest.versionThatGivesNoResultIsRolledBack`; `inputsThatEveryVersionFailsReviveNoRetiredDigest`.

@@ -8,4 +8,4 @@ Found by a model-run black-box test of upgrades, with a gateway of 0.2.1.
 
 **Cost.** Gateways of 0.3.0 send no version either, so such keys wait for their upgrade too. A gateway without a session is not checked.
 
-**Test.** `NodeSessionsTest.newSettingWaitsForEveryGateway`.
+**Test.** `NodeSessionsTest.refusesANodeOfAnUnsupportedRelease`; such a gateway is now refused.

@@ -11,4 +11,6 @@
 
 **Cost:** A halted version gets another trial after a controller of 0.3.0 has led.
 
-**Test:** `RestoredRolloutTest.recordThatAnEarlierReleaseHasNotUpdatedTakesNoRolloutBack`.
+Since [committed rollouts](../committed-rollouts.md), nodes of 0.3.0 are refused, and an entry or snapshot that one has written drops the records.
+
+**Test:** `CommittedRolloutTest.recordsBesideThePolicyAreCommittedIntoIt` covers the records of 0.4.0.

@@ -9,4 +9,4 @@
 **Fix:** The command that adds a model from a backup also carries its rollout record. For a backup of 0.3.0, that is derived from the backup's history.
 A model that the pool already has keeps its own record, so the backup's digest gets a trial.
 
-**Test:** `RestoredRolloutTest.modelThatABackupAddsKeepsItsHalt`, `PlacementTest.restoreOfAHaltedRolloutIntoAnEmptyPoolServesTheProvenDigest`.
+**Test:** `CommittedRolloutTest.modelFromABackupKeepsItsHalt`, `PlacementTest.restoreOfAHaltedRolloutIntoAnEmptyPoolServesTheProvenDigest`.

@@ -9,4 +9,6 @@
 **Fix:** Where the history lacks the last change, an active digest that was approved before the previous one counts as a return.
 In any other order, [the previous digest serves only after a halt](upgrade-revives-halted-digest.md).
 
-**Test:** `RolloutRecordTest.undoneDigestStaysOutWithoutRecordsAndHistory`.
+Since [committed rollouts](../committed-rollouts.md), nothing is derived from the order of approvals.
+
+**Test:** `CommittedRolloutTest.dataWithoutRecordsServesItsActiveDigestAndLoadsNoOther`.

@@ -7,7 +7,7 @@ With running replicas, `rollout undo` activated B without a trial.
 
 **Cause:** 0.3.0 stored neither halts nor completions, and the first new leader took the previous digest as proven.
 
-**Fix:** The stored data of "halted, then good" equals that of "good, then halted", but the artifacts differ. `DigestHistory` lists the digests that were active
+**Fix in 0.4.0:** The stored data of "halted, then good" equals that of "good, then halted", but the artifacts differ. `DigestHistory` lists the digests that were active
 and not taken back. Only the oldest cannot have halted. Without a replica, each loads in turn while nothing serves, and passes if it loads and breaks no client of the
 last one that passed. If the active digest passes, it serves, and completes or halts on as many requests as a trial needs. An earlier one whose first requests all fail gives way to the one before.
 With running replicas, only the oldest can count as proven, so an undo to another has a trial.
@@ -26,6 +26,6 @@ The reverse mistake exists too: if the first 20 inputs after the upgrade fail on
 (the commit "Try to keep an inferred fallback whose first requests fail"). A B that had halted on its failures then stayed, and failed every request, so it was reverted.
 Telling the two apart needs the same input on both versions, beside a halted third; that was not built.
 
-**Test:** `RolloutRecordTest`: `haltedDigestThatWasSupersededStaysOutWithoutRecords`, `historyWithoutRecordsIsDecidedAgainByLoading`,
-`verificationOfAHistoryGoesOnAfterAChange` and `undoWithoutRecordsGivesThePreviousDigestATrial`.
-`haltedDigestStaysOutWithoutRecordsAndItsPredecessor` and `failingInputsAfterAnUpgradeReviveNoRetiredDigest` are expected to fail.
+**Final fix:** All of that guessing is deleted. Data without a record serves its `active_digest` and no other, so an operator undoes a halted rollout before an upgrade from 0.3.0; see [committed rollouts](../committed-rollouts.md).
+
+**Test:** `CommittedRolloutTest`: `dataWithoutRecordsServesItsActiveDigestAndLoadsNoOther`, `failingInputsAfterAnUpgradeReviveNoRetiredDigest` and `undoWithoutARecordGivesThePreviousDigestATrial`.

@@ -8,4 +8,6 @@
 
 **Fix:** The active version loads at once, and [halts if it fails](upgrade-revives-halted-digest.md).
 
-**Test:** `RolloutRecordTest.completedRolloutWithoutARecordNeedsNoSpareCapacityAfterARestart`.
+Since [committed rollouts](../committed-rollouts.md), data without a record serves only its active version.
+
+**Test:** `CommittedRolloutTest.dataWithoutRecordsServesItsActiveDigestAndLoadsNoOther`.
