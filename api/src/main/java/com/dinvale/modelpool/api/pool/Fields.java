@@ -161,7 +161,7 @@ final class Fields {
     }
 
     /** Never prints a collection, which YAML aliases can make cyclic. */
-    private static String describeValue(@Nullable Object value) {
+    static String describeValue(@Nullable Object value) {
         return switch (value) {
             case null -> "empty";
             case String text -> "'" + abbreviateText(text) + "'";

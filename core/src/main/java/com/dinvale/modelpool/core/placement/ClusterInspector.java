@@ -5,8 +5,7 @@ import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
-import com.dinvale.modelpool.core.placement.rules.ChangeCheck;
-import com.dinvale.modelpool.core.placement.rules.DrainCheck;
+import com.dinvale.modelpool.core.placement.reserve.ReserveAdmission;
 import com.dinvale.modelpool.core.placement.rules.PrefetchPlan;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.EventLog;
@@ -62,8 +61,10 @@ public final class ClusterInspector {
 
     private final ClusterState state;
     private final PrefetchPlan prefetchPlan;
+    private final ReserveAdmission admission;
 
-    ClusterInspector(ClusterState state, PrefetchPlan prefetchPlan) {
+    ClusterInspector(ClusterState state, PrefetchPlan prefetchPlan, ReserveAdmission admission) {
+        this.admission = admission;
         this.state = state;
         this.prefetchPlan = prefetchPlan;
     }
@@ -117,7 +118,7 @@ public final class ClusterInspector {
 
     /** Returns the reserve that emptying the workers {@code workerIds} would break, or null if there is none. */
     public @Nullable String findBrokenReserve(Set<String> workerIds) {
-        return DrainCheck.findBrokenReserve(state, workerIds);
+        return admission.findBrokenReserve(workerIds);
     }
 
     /**
@@ -143,7 +144,7 @@ public final class ClusterInspector {
 
     /** Returns the reserve that a change to {@code models} would raise beyond what can be placed, or null. */
     public @Nullable String findUnplaceableReserve(List<ModelPolicy> models) {
-        return ChangeCheck.findUnplaceableReserve(state, models);
+        return admission.findUnplaceableReserve(models);
     }
 
     /** Returns the ids of the workers that are lost and have sent nothing for {@code nanos}. */

@@ -14,13 +14,11 @@ import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.placement.reserve.Reconciler;
 import com.dinvale.modelpool.core.placement.rules.ColdStartRules;
 import com.dinvale.modelpool.core.placement.rules.DemandRules;
 import com.dinvale.modelpool.core.placement.rules.PrefetchPlan;
 import com.dinvale.modelpool.core.placement.rules.PrefetchRules;
-import com.dinvale.modelpool.core.placement.rules.ReleaseRules;
-import com.dinvale.modelpool.core.placement.rules.Repacker;
-import com.dinvale.modelpool.core.placement.rules.ReserveRules;
 import com.dinvale.modelpool.core.placement.rules.Rule;
 import com.dinvale.modelpool.core.placement.rules.StandbyRules;
 import com.dinvale.modelpool.core.placement.state.Action;
@@ -43,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where replicas live, for one leader term. The package {@code state} learns residency from the workers and
- * demand from the gateways; the package {@code rules} has the functions from that state to actions; this class decides
+ * demand from the gateways; the package {@code reserve} owns the pinned replicas, and {@code rules} has the functions from that state to the actions for all others; this class decides
  * when each runs. The owner calls {@link #planRound} every {@link #ROUND_NANOS}. Confined to the scheduler's thread.
  */
 public final class Planner {
@@ -60,7 +58,7 @@ public final class Planner {
     private final WorkerTracker workers;
     private final ModelTracker models;
     private final RolloutTracker rollouts;
-    private final Repacker repacker;
+    private final Reconciler reconciler;
     private final long startNanos;
     private PrefetchPlan prefetchPlan = PrefetchPlan.EMPTY;
     private @Nullable PrefetchRules prefetchPass;
@@ -81,7 +79,7 @@ public final class Planner {
         workers = new WorkerTracker(state, writer, events, livenessClock, term);
         models = new ModelTracker(state);
         rollouts = new RolloutTracker(state, writer, events, term);
-        repacker = new Repacker(state, writer::applyActions);
+        reconciler = new Reconciler(state, writer::applyActions);
         startNanos = livenessClock.getNanos();
         nextPrefetchNanos = scheduler.getNanos();
     }
@@ -104,7 +102,7 @@ public final class Planner {
 
     /** Returns a view that is valid until the next round. */
     public ClusterInspector createInspector() {
-        return new ClusterInspector(state, prefetchPlan);
+        return new ClusterInspector(state, prefetchPlan, reconciler.createAdmission());
     }
 
     /** The first call must precede the first report. */
@@ -141,7 +139,7 @@ public final class Planner {
     public List<WorkerSpec> getLiveWorkers() {
         return state.getOccupancies().stream()
                 .map(Occupancy::getWorker)
-                .filter(worker -> !worker.isLost() && !worker.isDraining())
+                .filter(WorkerState::acceptsReplicas)
                 .map(WorkerState::getSpec)
                 .toList();
     }
@@ -173,24 +171,8 @@ public final class Planner {
         writer.startRound();
         rollouts.checkGateways();
         List<ModelState> dueModels = selectDueModels();
-        for (ModelState model : dueModels) {
-            rollouts.updateRollout(model);
-            if (model.hasTarget()) {
-                applyRules(ReleaseRules.RULES, model);
-                if (!repacker.isMoving(model)) {
-                    applyRules(ReleaseRules.SURPLUS_RULES, model);
-                }
-                if (!repacker.isMoving(model) || model.isCritical()) {
-                    applyRules(ReserveRules.RULES, model);
-                }
-            }
-        }
-        dueModels.stream()
-                .filter(model -> model.hasTarget() && (!repacker.isMoving(model) || model.isCritical()))
-                .forEach(model -> applyRules(ReserveRules.SUCCESSOR_RULES, model));
-        if (!discovering) {
-            repacker.planRound(state.getRound().index() % ROUNDS_PER_PASS == 0);
-        }
+        dueModels.forEach(rollouts::updateRollout);
+        reconciler.planRound(dueModels, !discovering, state.getRound().index() % ROUNDS_PER_PASS == 0);
         planDemand(dueModels);
         dueModels.forEach(rollouts::updateRouting);
         if (!discovering && state.getRound().index() % ROUNDS_PER_PASS == 0) {
@@ -289,7 +271,7 @@ public final class Planner {
         return !discovering
                 && state.getNanos() - lastDiscoveryNanos >= SETTLE_NANOS
                 && !writer.hasUnsentChanges()
-                && repacker.isIdle()
+                && reconciler.isIdle()
                 && state.getNanos() - state.getChangedNanos() >= SETTLE_NANOS
                 && state.getOccupancies().stream().allMatch(Planner::isSettled)
                 && state.getModels().stream().noneMatch(Planner::hasPlannedLoad);

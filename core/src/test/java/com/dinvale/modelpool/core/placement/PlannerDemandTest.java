@@ -39,7 +39,7 @@ class PlannerDemandTest {
                         .build());
     }
 
-    /** Each reading of the leader's clock takes 20 microseconds, so that a round needs over 25 ms to visit the models. */
+    /** Each reading of the leader's clock takes 20 microseconds, so that a round needs over 25 ms to visit the models. Some of them are promoted or demoted in each round. */
     @Test
     void surgeGetsLoadsAlthoughVisitingTheModelsTakesLongerThanARound() {
         pool.addWorkers(40, SimulatedPool.createSpec(2, 3072, 60));
@@ -47,7 +47,7 @@ class PlannerDemandTest {
                 .mapToObj(index -> pool.createModel("tail-" + index, Priority.STANDARD, 16, 1, 0, 0))
                 .toArray(ModelPolicy.Builder[]::new));
         pool.addModels(pool.createModel("surging", Priority.BULK, 512, 100, 0, 1));
-        IntStream.range(0, 1500).forEach(index -> pool.ratesByModel.put("tail-" + index, 1.0));
+        IntStream.range(0, 1500).forEach(index -> pool.ratesByModel.put("tail-" + index, 0.2));
         pool.advanceSeconds(12);
         AtomicLong leaderNanos = new AtomicLong();
         pool.roundRunner = round -> {

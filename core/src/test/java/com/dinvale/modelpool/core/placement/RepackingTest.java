@@ -8,7 +8,6 @@ import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.placement.state.PlacementEvent;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -330,7 +329,6 @@ class RepackingTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "long-chain-of-moves-not-found.md", message = "the reserve is whole")
     void reserveIsPlacedAfterAChainOfTwelveMoves() {
         assertThat(placeReserveAfterChain(12)).as("the reserve is whole").isTrue();
     }

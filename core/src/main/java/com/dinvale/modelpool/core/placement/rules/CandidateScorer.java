@@ -2,7 +2,6 @@ package com.dinvale.modelpool.core.placement.rules;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.COSTS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
-import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
 
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
@@ -10,7 +9,6 @@ import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Occupancy;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
-import com.dinvale.modelpool.core.placement.state.Rollout;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.List;
 import java.util.Set;
@@ -24,14 +22,9 @@ final class CandidateScorer {
      *
      * @param existing the replica to promote; null for a load
      * @param victims all replicas that must be evicted first
-     * @param inheritsReserve the replica is loaded beside its predecessor, and gets its reserve when it is ready
+     *
      */
-    record Candidate(
-            Occupancy occupancy,
-            @Nullable Replica existing,
-            List<Replica> victims,
-            boolean inheritsReserve,
-            double cost) {}
+    record Candidate(Occupancy occupancy, @Nullable Replica existing, List<Replica> victims, double cost) {}
 
     private final ClusterState state;
     private final ReplicaRequest request;
@@ -59,7 +52,7 @@ final class CandidateScorer {
             return null;
         }
         Replica existing = null;
-        boolean inheritsReserve = false;
+
         for (Replica replica : occupancy.getReplicas()) {
             if (replica.getModel() != model) {
                 continue;
@@ -70,8 +63,9 @@ final class CandidateScorer {
                 continue;
             }
             if (!sameVersion && (request.purpose() == Purpose.ROLLOUT || replica.isRetiring())) {
-                inheritsReserve |= request.isPinned() && replica.isPinned();
-            } else if (replica.isRetiring()
+                continue;
+            }
+            if (replica.isRetiring()
                     || replica.getReplicaClass().getNumber()
                             >= request.replicaClass().getNumber()) {
                 return null;
@@ -79,19 +73,13 @@ final class CandidateScorer {
                 existing = replica;
             }
         }
-        if (inheritsReserve && request.purpose() != Purpose.ROLLOUT) {
-            return null;
-        }
-        // A canary should have slots of its own, so that it gets requests. Later successors keep the packing as it is.
-        double cost = !inheritsReserve
-                ? computeFitCost(state, request, occupancy)
-                : model.getRollout().getPhase() == Rollout.Phase.CANARY ? COSTS.missingReserve() : 0;
+        double cost = computeFitCost(state, request, occupancy);
         if (Double.isInfinite(cost) || (existing == null && !mayLoad)) {
             return null;
         }
         if (existing != null) {
             cost -= existing.isReady() ? COSTS.load() : 0;
-            return new Candidate(occupancy, existing, List.of(), inheritsReserve, cost);
+            return new Candidate(occupancy, existing, List.of(), cost);
         }
         VictimSelector.Selection selection = victims.selectVictims(occupancy, suppliedSlots);
         if (selection == null) {
@@ -104,7 +92,7 @@ final class CandidateScorer {
             double usableSlots = Math.min(slotCount, model.getSlots().getRequiredSlots() - suppliedSlots);
             cost += COSTS.load() * Math.max(0, usableSlots - occupancy.estimateSharedSlots(model)) / slotCount;
         }
-        return new Candidate(occupancy, null, selection.replicas(), inheritsReserve, cost);
+        return new Candidate(occupancy, null, selection.replicas(), cost);
     }
 
     /** Returns the part of the cost that depends on neither evictions nor the disk; infinite if no slot is usable. */
@@ -118,30 +106,12 @@ final class CandidateScorer {
         double cost = COSTS.contention()
                 * (1 - availableSlots / occupancy.getWorker().getSpec().getSlotCount());
         for (Replica other : occupancy.getReplicas()) {
-            cost += other.getModel() != model && takesPrecedence(other, request) ? COSTS.occupancy() : 0;
+            cost += other.getModel() != model && takesPrecedence(other) ? COSTS.occupancy() : 0;
         }
         cost -= hasStrandedSlots(state, request, occupancy) ? COSTS.strandedSlots() : 0;
-        if (request.isPinned()) {
-            return cost + computeReserveCost(request, occupancy);
-        }
+
         // A critical standby replica is there to be promoted, which takes a whole slot.
         return cost + (model.isCritical() && occupancy.limitReserve(model, 1) < 1 ? COSTS.missingReserve() : 0);
-    }
-
-    private static double computeReserveCost(ReplicaRequest request, Occupancy occupancy) {
-        ModelState model = request.model();
-        int slotCount = occupancy.getWorker().getSpec().getSlotCount();
-        double slots = request.reservedSlots();
-        double missingSlots = slots - occupancy.limitReserve(model, slots);
-        if (missingSlots > SLOT_TOLERANCE && request.purpose() == Purpose.ROLLOUT && slots <= slotCount) {
-            return Double.POSITIVE_INFINITY;
-        }
-        double cost = missingSlots > SLOT_TOLERANCE ? COSTS.missingReserve() * (1 + missingSlots / slots) : 0;
-        if (model.isCritical() && slots > 0) {
-            cost += occupancy.limitReserve(model, 1) < 1 ? COSTS.reducedShare() : 0;
-            cost += slots >= occupancy.getSharedSlots() && slots < slotCount ? COSTS.lastSharedSlot() : 0;
-        }
-        return cost;
     }
 
     /** Returns whether the largest model does not fit on the worker, so that only a smaller one can use its slots. */
@@ -150,12 +120,11 @@ final class CandidateScorer {
         return largest != null
                 && largest.getMemoryBytes() > request.version().getMemoryBytes()
                 && largest.getMemoryBytes() <= occupancy.getWorker().getSpec().getMemoryBytes()
-                && !occupancy.canFit(
-                        largest, other -> other.getModel() != request.model() && takesPrecedence(other, request));
+                && !occupancy.canFit(largest, other -> other.getModel() != request.model() && takesPrecedence(other));
     }
 
     /** Returns whether {@code other} would stay if there were memory for only it or the requested replica. */
-    private static boolean takesPrecedence(Replica other, ReplicaRequest request) {
-        return other.isPinned() || (!request.isPinned() && !other.isStandby());
+    private static boolean takesPrecedence(Replica other) {
+        return !other.isStandby();
     }
 }

@@ -77,7 +77,7 @@ public final class DemandRules {
     public static List<Action> scaleOut(ClusterState state, ModelState model) {
         Shortfall shortfall = new Shortfall(
                 0, model.getSlots().getRequiredSlots() - model.getSlots().getSuppliedSlots());
-        ReplicaRequest request = new ReplicaRequest(model, ReplicaClass.ELASTIC, 0, Purpose.DEMAND);
+        ReplicaRequest request = new ReplicaRequest(model, ReplicaClass.ELASTIC, Purpose.DEMAND);
         int loadLimit = model.getMaxReplicas()
                 - state.countReplicas(model, replica -> !replica.isRetiring() && !replica.isOnTrial());
         // Promotions need no scan of the workers, and most requests for an idle model need only one.
@@ -139,9 +139,7 @@ public final class DemandRules {
             return WorkerSearch.clearPendingCause(model, Purpose.ROLLOUT);
         }
         WorkerSearch search = new WorkerSearch(
-                state,
-                new ReplicaRequest(model, rollout.getTargetVersion(), ReplicaClass.ELASTIC, 0, Purpose.ROLLOUT),
-                1);
+                state, new ReplicaRequest(model, rollout.getTargetVersion(), ReplicaClass.ELASTIC, Purpose.ROLLOUT), 1);
         return search.finishSearch(search.placeReplicas(new Shortfall(1, 0), 1).isCovered());
     }
 
@@ -159,7 +157,7 @@ public final class DemandRules {
                             .allMatch(replica ->
                                     replica.getWorker().getCutOffGateways().contains(gatewayId))) {
                 WorkerSearch search = new WorkerSearch(
-                        state, new ReplicaRequest(model, ReplicaClass.ELASTIC, 0, Purpose.DEMAND), 1, reachable);
+                        state, new ReplicaRequest(model, ReplicaClass.ELASTIC, Purpose.DEMAND), 1, reachable);
                 search.placeReplicas(new Shortfall(1, 0), 1);
                 if (!search.getActions().isEmpty()) {
                     return search.getActions();
@@ -188,7 +186,7 @@ public final class DemandRules {
             return List.of();
         }
         WorkerSearch search =
-                new WorkerSearch(state, new ReplicaRequest(model, ReplicaClass.ELASTIC, 0, Purpose.DEMAND), count);
+                new WorkerSearch(state, new ReplicaRequest(model, ReplicaClass.ELASTIC, Purpose.DEMAND), count);
         search.placeReplicas(new Shortfall(count, 0), count);
         return search.getActions();
     }

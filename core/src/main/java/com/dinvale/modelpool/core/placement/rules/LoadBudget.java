@@ -20,15 +20,15 @@ import java.util.Set;
  * a higher rank, so it never waits for a lower one. A process that has started no longer counts, however long its model
  * takes to load, except that prefetches wait for it (journal/load-budget.md).
  */
-final class LoadBudget {
+public final class LoadBudget {
     /** From lowest to highest. */
-    enum Rank {
+    public enum Rank {
         PREFETCH,
         STANDBY,
         NORMAL,
         CRITICAL;
 
-        static Rank of(ModelState model, ReplicaClass replicaClass) {
+        public static Rank of(ModelState model, ReplicaClass replicaClass) {
             return replicaClass == ReplicaClass.STANDBY ? STANDBY : model.isCritical() ? CRITICAL : NORMAL;
         }
     }
@@ -42,7 +42,7 @@ final class LoadBudget {
 
     private int fullMachineCount;
 
-    LoadBudget(ClusterState state, Rank rank) {
+    public LoadBudget(ClusterState state, Rank rank) {
         this.state = state;
         this.rank = rank;
         long nowNanos = state.getNanos();
@@ -76,7 +76,7 @@ final class LoadBudget {
     }
 
     /** Standby replicas and prefetches also wait until the worker's link is free of other loads. */
-    boolean allowsLoad(Occupancy occupancy) {
+    public boolean allowsLoad(Occupancy occupancy) {
         WorkerState worker = occupancy.getWorker();
         return countsByMachine.getOrDefault(worker.getMachineId(), 0) < getLimit(worker)
                 && !loadingMachineIds.contains(worker.getMachineId())
@@ -89,7 +89,7 @@ final class LoadBudget {
         return chargedWorkers.size();
     }
 
-    void chargeLoad(WorkerState worker) {
+    public void chargeLoad(WorkerState worker) {
         addUnits(worker, rank == Rank.PREFETCH ? 1 : LOADS.prefetchesPerStart());
     }
 

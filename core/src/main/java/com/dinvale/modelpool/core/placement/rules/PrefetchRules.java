@@ -201,7 +201,7 @@ public final class PrefetchRules {
             addPending(artifact, missingCount);
             return 0;
         }
-        ReplicaRequest request = new ReplicaRequest(model, ReplicaClass.STANDBY, 0, Purpose.STANDBY);
+        ReplicaRequest request = new ReplicaRequest(model, ReplicaClass.STANDBY, Purpose.STANDBY);
         Set<WorkerState> retained = getRetained(artifact);
         List<Choice> choices = new ArrayList<>();
         int hostCount = 0;

@@ -5,24 +5,12 @@ import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 
-/**
- * The kind of replica that a {@link WorkerSearch} looks for.
- *
- * @param reservedSlots the reserve that a pinned replica should get
- * @param purpose a rollout's replica may be loaded beside its predecessor, whose reserve it then inherits
- */
-record ReplicaRequest(
-        ModelState model, ReplicaVersion version, ReplicaClass replicaClass, double reservedSlots, Purpose purpose) {
+/** The kind of replica that a search looks for. */
+public record ReplicaRequest(ModelState model, ReplicaVersion version, ReplicaClass replicaClass, Purpose purpose) {
+
     /** Requests a replica of the version that is safe to serve now. */
-    ReplicaRequest(ModelState model, ReplicaClass replicaClass, double reservedSlots, Purpose purpose) {
-        this(
-                model,
-                purpose == Purpose.RESERVE
-                        ? model.getRollout().getReserveVersion()
-                        : model.getRollout().getSafeVersion(),
-                replicaClass,
-                reservedSlots,
-                purpose);
+    ReplicaRequest(ModelState model, ReplicaClass replicaClass, Purpose purpose) {
+        this(model, model.getRollout().getSafeVersion(), replicaClass, purpose);
     }
 
     boolean isPinned() {

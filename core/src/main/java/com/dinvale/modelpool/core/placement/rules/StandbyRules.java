@@ -63,7 +63,7 @@ public final class StandbyRules {
         int standbyCount = state.countReplicas(model, Replica::isStandby);
         int count = Math.min(loadLimit, computeTarget(state, model, standbyCount) - standbyCount);
         WorkerSearch search =
-                new WorkerSearch(state, new ReplicaRequest(model, ReplicaClass.STANDBY, 0, Purpose.STANDBY), count);
+                new WorkerSearch(state, new ReplicaRequest(model, ReplicaClass.STANDBY, Purpose.STANDBY), count);
         search.placeReplicas(new Shortfall(count, 0), count);
         return search.getActions();
     }

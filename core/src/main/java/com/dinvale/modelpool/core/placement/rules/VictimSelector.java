@@ -4,7 +4,10 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.COS
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.RESIDENCY;
 
+import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Occupancy;
@@ -18,9 +21,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the replicas to evict for the loads of one search. It never chooses a pinned one. */
-final class VictimSelector {
+public final class VictimSelector {
     /** The replicas to evict, and the cost of losing them. */
-    record Selection(List<Replica> replicas, double cost) {}
+    public record Selection(List<Replica> replicas, double cost) {}
 
     private record Victim(Replica replica, double cost) {}
 
@@ -32,13 +35,19 @@ final class VictimSelector {
 
     private final Map<ModelState, Integer> standbyCounts = new HashMap<>();
 
-    VictimSelector(ClusterState state, ReplicaRequest request) {
+    public VictimSelector(ClusterState state, ReplicaRequest request) {
         this.state = state;
         this.request = request;
         nowNanos = state.getNanos();
     }
 
-    void recordEviction(Replica victim) {
+    /** Returns the eviction of {@code victim} for a replica of {@code model}. */
+    public static Action createEviction(Replica victim, ModelState model) {
+        Eviction.Cause cause = victim.getModel() == model ? Eviction.Cause.REPLACED : Eviction.Cause.DISPLACED;
+        return new Action.Evict(victim, cause, "for a replica of " + model.getName());
+    }
+
+    public void recordEviction(Replica victim) {
         evictionCounts.merge(victim.getModel(), 1, Integer::sum);
         standbyCounts.put(victim.getModel(), countStandby(victim.getModel()) - (victim.isStandby() ? 1 : 0));
     }
@@ -55,11 +64,19 @@ final class VictimSelector {
      * Returns null if the replica does not fit even after every permitted eviction. {@code suppliedSlots} is what the
      * requesting model has so far.
      */
-    @Nullable
-    Selection selectVictims(Occupancy occupancy, double suppliedSlots) {
+    public @Nullable Selection selectVictims(Occupancy occupancy, double suppliedSlots) {
+        return selectVictims(occupancy, suppliedSlots, List.of());
+    }
+
+    /** Also leaves capacity for {@code bookedLoads}, which the worker has yet to be assigned. */
+    public @Nullable Selection selectVictims(
+            Occupancy occupancy, double suppliedSlots, List<ReplicaVersion> bookedLoads) {
         WorkerSpec spec = occupancy.getWorker().getSpec();
         long missingBytes = request.version().getMemoryBytes() - spec.getMemoryBytes();
-        int missingCount = 1 - spec.getMaxModels();
+        int missingCount = 1 + bookedLoads.size() - spec.getMaxModels();
+        for (ReplicaVersion booked : bookedLoads) {
+            missingBytes += booked.getMemoryBytes();
+        }
 
         Replica conflict = occupancy.findConflict(request.model().getName(), request.version());
         if (conflict != null && (conflict.getModel() != request.model() || !isEvictable(conflict))) {

@@ -1,43 +1,26 @@
 package com.dinvale.modelpool.core.placement.rules;
 
-import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.COSTS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 
-import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Occupancy;
 import com.dinvale.modelpool.core.placement.state.PendingCause;
-import com.dinvale.modelpool.core.placement.state.PlacementThresholds;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.Shortfall;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Ranks the workers for one request, and collects the actions that place its replicas on the cheapest ones. */
+/** Ranks the workers for one request for elastic or standby replicas, and collects the actions that place its replicas on the cheapest ones. */
 final class WorkerSearch {
-    private static final class Zone {
-        private final PriorityQueue<CandidateScorer.Candidate> candidates =
-                new PriorityQueue<>(Comparator.comparingDouble(CandidateScorer.Candidate::cost));
-        private int pinnedCount;
-
-        double getCost() {
-            return candidates.isEmpty()
-                    ? Double.POSITIVE_INFINITY
-                    : candidates.element().cost() + pinnedCount * COSTS.zone();
-        }
-    }
-
     private final ClusterState state;
     private final ReplicaRequest request;
     private final ModelState model;
@@ -46,7 +29,8 @@ final class WorkerSearch {
     /** Null if the search may not load, because counting the running starts takes longer than a promotion. */
     private final @Nullable LoadBudget budget;
 
-    private final Map<String, Zone> zones = new LinkedHashMap<>();
+    private final PriorityQueue<CandidateScorer.Candidate> candidates =
+            new PriorityQueue<>(Comparator.comparingDouble(CandidateScorer.Candidate::cost));
     private final List<Action> actions = new ArrayList<>();
     private int remainingLoadCount;
     private int remainingRoundCount;
@@ -78,8 +62,6 @@ final class WorkerSearch {
             loading |= !replica.isReady() && replica.getVersion().equals(request.version());
             if (!replica.isPinned()) {
                 addCandidate(scorer.evaluateWorker(state.getOccupancy(replica.getWorker()), false, suppliedSlots));
-            } else if (request.isPinned() && !state.mustMigrate(replica) && !replica.isOutdated()) {
-                getZone(replica.getWorker()).pinnedCount++;
             }
         }
         if (loadLimit > 0 && model.getBackoffs().isFailing(request.version(), nowNanos)) {
@@ -106,13 +88,9 @@ final class WorkerSearch {
         return true;
     }
 
-    private Zone getZone(WorkerState worker) {
-        return zones.computeIfAbsent(request.isPinned() ? worker.getSpec().getZone() : "", _ -> new Zone());
-    }
-
     private void addCandidate(CandidateScorer.@Nullable Candidate candidate) {
         if (candidate != null) {
-            getZone(candidate.occupancy().getWorker()).candidates.add(candidate);
+            candidates.add(candidate);
         }
     }
 
@@ -123,83 +101,61 @@ final class WorkerSearch {
     Shortfall placeReplicas(Shortfall shortfall, int maxCount) {
         Shortfall remaining = shortfall;
         for (int count = 0; count < maxCount && !remaining.isCovered(); count++) {
-            CandidateScorer.Candidate candidate =
-                    takeCheapestCandidate(request.purpose() == Purpose.RESERVE && remaining.replicaCount() <= 0);
+            CandidateScorer.Candidate candidate = takeCheapestCandidate();
             if (candidate == null) {
                 break;
             }
             double sharedSlots = candidate.occupancy().estimateSharedSlots(model);
             suppliedSlots += sharedSlots;
-            double slots = Math.min(request.reservedSlots(), remaining.computeSlotsPerReplica(model));
-            double reservedSlots = applyCandidate(candidate, candidate.inheritsReserve() ? 0 : slots);
-            remaining = remaining.subtractReplica(
-                    !request.isPinned() ? sharedSlots : candidate.inheritsReserve() ? slots : reservedSlots);
+            applyCandidate(candidate);
+            remaining = remaining.subtractReplica(sharedSlots);
         }
         return remaining;
     }
 
-    /** {@code needsSlots} skips the workers on which the replica could reserve nothing. */
-    private CandidateScorer.@Nullable Candidate takeCheapestCandidate(boolean needsSlots) {
-        while (true) {
-            Zone zone = zones.values().stream()
-                    .min(Comparator.comparingDouble(Zone::getCost))
-                    .orElse(null);
-            CandidateScorer.Candidate ranked = zone == null ? null : zone.candidates.poll();
-            if (zone == null || ranked == null) {
-                return null;
-            }
-            if (needsSlots && ranked.occupancy().limitReserve(model, 1) <= PlacementThresholds.SLOT_TOLERANCE) {
-                continue;
-            }
+    private CandidateScorer.@Nullable Candidate takeCheapestCandidate() {
+        while (!candidates.isEmpty()) {
+            CandidateScorer.Candidate ranked = candidates.remove();
             // Earlier evictions may have made this worker's victims more valuable.
             CandidateScorer.Candidate current =
                     scorer.evaluateWorker(ranked.occupancy(), remainingLoadCount > 0, suppliedSlots);
             if (current != null && current.cost() > ranked.cost() + 1) {
-                zone.candidates.add(current);
+                candidates.add(current);
+            } else if (current != null && current.existing() == null && isBudgetSpent()) {
+                deferred = true;
+                return null;
             } else if (current != null) {
-                if (current.existing() == null && isBudgetSpent()) {
-                    deferred = true;
-                    return null;
-                }
-                zone.pinnedCount += request.isPinned() ? 1 : 0;
                 return current;
             }
         }
+        return null;
     }
 
     private boolean isBudgetSpent() {
         return budget == null || remainingRoundCount <= 0 || budget.isExhausted();
     }
 
-    /** Returns how many of {@code requestedSlots} the replica gets. */
-    private double applyCandidate(CandidateScorer.Candidate candidate, double requestedSlots) {
+    private void applyCandidate(CandidateScorer.Candidate candidate) {
         Occupancy occupancy = candidate.occupancy();
-        double slots = occupancy.limitReserve(model, requestedSlots);
+
         Replica existing = candidate.existing();
         remainingLoadCount -= existing == null ? 1 : 0;
         if (existing == null && !Objects.requireNonNull(budget).allowsLoad(occupancy)) {
             deferred = true;
-            return slots;
+            return;
         }
         for (Replica victim : candidate.victims()) {
             victims.recordEviction(victim);
-            actions.add(createEviction(victim, model));
+            actions.add(VictimSelector.createEviction(victim, model));
         }
         if (existing != null) {
-            actions.add(new Action.Assign(existing, request.replicaClass(), slots));
+            actions.add(new Action.Assign(existing, request.replicaClass(), 0));
         } else {
             remainingRoundCount--;
             Objects.requireNonNull(budget).chargeLoad(occupancy.getWorker());
             actions.add(new Action.Load(
-                    occupancy.getWorker(), model, request.version(), request.replicaClass(), slots, request.purpose()));
+                    occupancy.getWorker(), model, request.version(), request.replicaClass(), 0, request.purpose()));
         }
-        return slots;
-    }
-
-    /** Returns the eviction of {@code victim} for a replica of {@code model}. */
-    static Action createEviction(Replica victim, ModelState model) {
-        Eviction.Cause cause = victim.getModel() == model ? Eviction.Cause.REPLACED : Eviction.Cause.DISPLACED;
-        return new Action.Evict(victim, cause, "for a replica of " + model.getName());
     }
 
     boolean isFailing() {

@@ -34,6 +34,7 @@ public final class ClusterState {
     private final SequencedSet<Replica> startingReplicas = new LinkedHashSet<>();
     private PolicySnapshot policy = PolicySnapshot.NONE;
     private List<ModelState> models = List.of();
+    private List<ModelState> reservedModels = List.of();
     private @Nullable ModelState largestModel;
     private Set<String> isolatedGateways = Set.of();
     private long changedNanos;
@@ -78,6 +79,11 @@ public final class ClusterState {
     /** Returns the models in the order of their reserves: critical ones, then the largest. Held canaries come last. */
     public List<ModelState> getModels() {
         return models;
+    }
+
+    /** Returns those of {@link #getModels} that have a reserve. */
+    public List<ModelState> getReservedModels() {
+        return reservedModels;
     }
 
     public @Nullable ModelState findModel(String name) {
@@ -249,6 +255,8 @@ public final class ClusterState {
                                         .thenComparing(largestFirst)),
                         canariesByName.values().stream())
                 .toList();
+        reservedModels =
+                models.stream().filter(model -> model.getReserveReplicas() > 0).toList();
         largestModel = modelsByName.values().stream().min(largestFirst).orElse(null);
     }
 

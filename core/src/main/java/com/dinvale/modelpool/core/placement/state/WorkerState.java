@@ -139,9 +139,14 @@ public final class WorkerState {
         return connected && reconciled && isResponsive();
     }
 
-    /** Returns whether the worker may get new replicas. */
+    /** Returns whether the worker may get new replicas, now or when it answers again. */
+    public boolean acceptsReplicas() {
+        return !lost && !isDraining() && !impaired;
+    }
+
+    /** Returns whether the worker may get new replicas now. */
     public boolean isSchedulable() {
-        return isAssignable() && !isDraining() && !impaired;
+        return isAssignable() && acceptsReplicas();
     }
 
     /** Returns whether the worker's operator allows the runtime of {@code version}. */

@@ -1,9 +1,10 @@
-package com.dinvale.modelpool.core.placement.rules;
+package com.dinvale.modelpool.core.placement.reserve;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
 
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.core.placement.rules.Rule;
 import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
@@ -16,13 +17,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Releases pinned replicas and reserved slots, but only those without which the reserve is still satisfied. */
-public final class ReleaseRules {
+final class ReleaseRules {
     /** In the order in which they apply. */
-    public static final List<Rule> RULES =
+    static final List<Rule> RULES =
             List.of(ReleaseRules::evictUnroutable, ReleaseRules::releaseConvertedSlots, ReleaseRules::transferReserves);
 
-    /** These follow {@link #RULES}, except while the {@link Repacker} moves the model. */
-    public static final List<Rule> SURPLUS_RULES =
+    /** These follow {@link #RULES}, except while the model has a pending move. */
+    static final List<Rule> SURPLUS_RULES =
             List.of(ReleaseRules::releaseSurplusReplicas, ReleaseRules::cancelSurplusLoads, ReleaseRules::trimSlots);
 
     private ReleaseRules() {}
@@ -196,7 +197,7 @@ public final class ReleaseRules {
                                 || !replica.isEstablished(state.getNanos()));
     }
 
-    static List<Action> assignSlots(Map<Replica, Double> slotsByReplica) {
+    private static List<Action> assignSlots(Map<Replica, Double> slotsByReplica) {
         List<Action> actions = new ArrayList<>();
         slotsByReplica.forEach(
                 (replica, slots) -> actions.add(new Action.Assign(replica, replica.getReplicaClass(), slots)));

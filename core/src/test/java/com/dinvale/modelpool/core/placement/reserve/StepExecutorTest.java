@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.core.placement.rules;
+package com.dinvale.modelpool.core.placement.reserve;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +13,7 @@ import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.EventLog;
+import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.Shortfall;
 import com.dinvale.modelpool.core.placement.state.StateWriter;
 import com.dinvale.modelpool.core.placement.state.WorkerTracker;
@@ -22,10 +23,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A release that was planned while its reserve was incomplete. */
-class MigrationPlanTest {
+class StepExecutorTest {
     @ParameterizedTest
-    @CsvSource({"2, 0", "3, 1"})
-    void releaseKeepsAReplicaCountThatHasBecomeWhole(int readyCount, int expectedActionCount) {
+    @CsvSource({"2, 0, 0", "2, 0.5, 0", "3, 0, 1", "3, 0.5, 1"})
+    void releaseKeepsAReplicaCountThatHasBecomeComplete(int readyCount, double reserveSlots, int expectedActionCount) {
         VirtualScheduler scheduler = new VirtualScheduler();
         ClusterState state = new ClusterState(scheduler);
         EventLog events = new EventLog(scheduler);
@@ -38,7 +39,7 @@ class MigrationPlanTest {
                 .setActiveDigest("a")
                 .setMemoryBytes(1)
                 .setReserveReplicas(2)
-                .setReserveSlots(0.5)
+                .setReserveSlots(reserveSlots)
                 .addApprovedBuilder()
                 .setDigest("a");
         writer.applyPolicy(new PolicySnapshot(policy.build()));
@@ -56,14 +57,16 @@ class MigrationPlanTest {
             workers.applyMessage("worker-" + index, report.build());
         }
         scheduler.advanceBy(1_000_000_000);
-        TrialLayout.Entry entry =
-                new TrialLayout(state, _ -> true).getNodes().getFirst().entries.getFirst();
+        Entry entry = new TargetLayout(state, List.of(), _ -> true, Reserve::of)
+                .getNodes()
+                .getFirst()
+                .entries
+                .getFirst();
         List<Action> actions = new ArrayList<>();
 
-        new MigrationPlan(
-                        state,
-                        List.of(new TrialLayout.Step(entry, 0, TrialLayout.UNPINNED, new Shortfall(1, 0), false)))
-                .applyDueSteps(actions::addAll);
+        new StepExecutor(state, actions::addAll)
+                .applyDueSteps(
+                        List.of(new Step(entry, 0, Replica.UNPINNED, new Shortfall(1, 0), false, Step.Cause.MOVE)));
 
         assertThat(actions).hasSize(expectedActionCount);
     }

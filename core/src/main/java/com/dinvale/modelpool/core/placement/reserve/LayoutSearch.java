@@ -1,13 +1,10 @@
-package com.dinvale.modelpool.core.placement.rules;
+package com.dinvale.modelpool.core.placement.reserve;
 
-import static com.dinvale.modelpool.core.placement.rules.TrialLayout.UNPINNED;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.REPACKING;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
+import static com.dinvale.modelpool.core.placement.state.Replica.UNPINNED;
 
-import com.dinvale.modelpool.core.placement.rules.TrialLayout.Capacity;
-import com.dinvale.modelpool.core.placement.rules.TrialLayout.Entry;
-import com.dinvale.modelpool.core.placement.rules.TrialLayout.Node;
-import com.dinvale.modelpool.core.placement.rules.TrialLayout.Step;
+import com.dinvale.modelpool.core.placement.reserve.Node.Capacity;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Shortfall;
@@ -31,7 +28,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Searches a {@link TrialLayout} for chains of moves. A move adds a replica or slots elsewhere before it releases them, so
+ * Searches a {@link TargetLayout} for chains of moves. A move adds a replica or slots elsewhere before it releases them, so
  * no reserve shrinks on the way (journal/placement-repacking.md).
  *
  * <p>The search backtracks: a method with a parameter {@code next} makes a change and calls it for the remaining work. If
@@ -66,7 +63,7 @@ final class LayoutSearch {
             int replicaCount,
             double slots,
             long maxCount,
-            Predicate<Node> destinations,
+            Predicate<Entry> destinations,
             @Nullable Entry source,
             @Nullable Goal parent) {
         Goal(Reserve reserve, int replicaCount, double slots) {
@@ -94,7 +91,7 @@ final class LayoutSearch {
             double maxSlots,
             @Nullable Entry replaced) {
         Capacity computeCapacity(List<Entry> removed) {
-            return entry.node.computeCapacity(goal.reserve(), removed);
+            return entry.node.computeCapacity(entry, removed);
         }
 
         boolean hasSlots(Capacity capacity) {
@@ -108,12 +105,19 @@ final class LayoutSearch {
     }
 
     private final ClusterState state;
-    private final TrialLayout layout;
+    private final TargetLayout layout;
     private final Mode mode;
     private final Map<Reserve, List<Node>> destinationsByReserve = new HashMap<>();
     /** The workers that this search has changed at some time, and that may therefore have more capacity than is cached. */
     private final Set<Node> changedNodes = new LinkedHashSet<>();
 
+    /** The replicas that earlier steps add. Moving one would load it twice, so the caller withdraws those steps instead. */
+    private final Set<Entry> bookedEntries = new HashSet<>();
+
+    /** The entries that {@link #growByLongChain} has tried to move; null during any other search. */
+    private @Nullable Set<Entry> chainEntries;
+
+    private int remainingChainVisitCount = REPACKING.visitsPerSearch();
     private List<Node> sources = List.of();
     private int sourcesStepCount;
 
@@ -122,12 +126,13 @@ final class LayoutSearch {
     private int committedStepCount;
     private int nodeCursor;
 
-    LayoutSearch(ClusterState state, TrialLayout layout, Mode mode) {
+    LayoutSearch(ClusterState state, TargetLayout layout, Mode mode) {
         this.state = state;
         this.layout = layout;
         this.mode = mode;
         committedStepCount = layout.getSteps().size();
-        leastValuableFirst = Comparator.comparing((Entry entry) -> entry.counted)
+        layout.getSteps().stream().filter(Step::addsReplica).forEach(step -> bookedEntries.add(step.entry()));
+        leastValuableFirst = Comparator.comparing((Entry entry) -> entry.isCounted())
                 .thenComparingInt(entry -> entry.reserve.priorityRank())
                 .thenComparingInt(entry -> -layout.getEntries(entry.reserve).size());
     }
@@ -154,12 +159,8 @@ final class LayoutSearch {
     }
 
     /** Completes all of {@code reserves} and returns null, or changes nothing. */
-    static @Nullable Failure completeReserves(ClusterState state, TrialLayout layout, List<Reserve> reserves) {
-        return completeReserves(state, layout, reserves, Mode.REPAIR);
-    }
-
     static @Nullable Failure completeReserves(
-            ClusterState state, TrialLayout layout, List<Reserve> reserves, Mode mode) {
+            ClusterState state, TargetLayout layout, List<Reserve> reserves, Mode mode) {
         int stepCount = layout.getSteps().size();
         LayoutSearch search = new LayoutSearch(state, layout, mode);
         List<Reserve> incomplete = reserves.stream()
@@ -201,8 +202,24 @@ final class LayoutSearch {
                 remainingVisitCount--;
             }
         }
-        while (!computeShortfall(goal).isCovered() && deepenSearch(depth -> growOnce(goal, depth, () -> true))) {}
+        while (!computeShortfall(goal).isCovered()
+                && (deepenSearch(depth -> growOnce(goal, depth, () -> true)) || growByLongChain(goal))) {}
         return layout.getSteps().size() > stepCount;
+    }
+
+    /**
+     * Searches for a chain that is too long for {@link #deepenSearch}. Like the search for an augmenting path in a matching,
+     * it tries to move each replica only once, so its cost does not grow with the length. It has visits of its own.
+     */
+    private boolean growByLongChain(Goal goal) {
+        int visitCount = remainingVisitCount;
+        remainingVisitCount = remainingChainVisitCount;
+        chainEntries = new HashSet<>();
+        boolean found = mode != Mode.PREEMPT && growOnce(goal, REPACKING.maxOpenSteps() / 2, () -> true);
+        chainEntries = null;
+        remainingChainVisitCount = remainingVisitCount;
+        remainingVisitCount = visitCount;
+        return found;
     }
 
     /** Moves the slots of {@code entry} to the model's other replicas, and releases it, after up to {@code chainLength} other moves. */
@@ -212,7 +229,7 @@ final class LayoutSearch {
     }
 
     /** Moves {@code entry} to free capacity on one of {@code destinations}. */
-    boolean moveEntry(Entry entry, Predicate<Node> destinations) {
+    boolean moveEntry(Entry entry, Predicate<Entry> destinations) {
         committedStepCount = layout.getSteps().size();
         return releaseEntry(entry, getMaxCount(entry.reserve) + 1, destinations, null, 0, () -> true);
     }
@@ -257,7 +274,7 @@ final class LayoutSearch {
         BooleanSupplier rest = () -> moveAnyReplicas(moveCount - 1, visited, next);
         List<Entry> entries = layout.getNodes().stream()
                 .flatMap(node -> node.entries.stream())
-                .filter(entry -> entry.counted)
+                .filter(entry -> entry.isCounted() && !bookedEntries.contains(entry))
                 .toList();
         if (moveCount == 0) {
             // A model may have gained one replica beyond max_replicas, to move its slots in parts.
@@ -320,7 +337,7 @@ final class LayoutSearch {
         }
         // The visitor may append to the list.
         for (int index = 0; index < nodes.size() && remainingVisitCount-- > 0; index++) {
-            if (nodes.get(index).findEntry(goal.reserve()) == null && visit.test(nodes.get(index))) {
+            if (nodes.get(index).findCountedEntry(goal.reserve()) == null && visit.test(nodes.get(index))) {
                 return true;
             }
         }
@@ -334,7 +351,7 @@ final class LayoutSearch {
             double evenSlots = reserve.slots() / Math.max(1, reserve.replicaCount());
             Map<Integer, List<Node>> nodesByRank = new TreeMap<>();
             for (Node node : layout.getNodes()) {
-                Capacity capacity = node.computeCapacity(reserve, List.of());
+                Capacity capacity = new Entry(node, reserve).computeCapacity();
                 if (capacity.fitsReplica() || changedNodes.contains(node)) {
                     boolean loaded = node.occupancy.hasReplica(
                             replica -> replica.getModel().getName().equals(reserve.name()));
@@ -363,7 +380,9 @@ final class LayoutSearch {
                     .map(node -> Collections.min(node.entries, leastValuableFirst))
                     .map(entry -> new Victim(
                             entry,
-                            entry.node.computeCapacity(reserve, List.of(entry)).spareSlots()))
+                            entry.node
+                                    .computeCapacity(new Entry(entry.node, reserve), List.of(entry))
+                                    .spareSlots()))
                     .sorted(Comparator.comparing(Victim::entry, leastValuableFirst)
                             .thenComparingDouble(victim -> -victim.freedSlots()))
                     .map(victim -> victim.entry().node)
@@ -374,29 +393,32 @@ final class LayoutSearch {
 
     private List<Entry> listMovable(Growth growth) {
         return growth.entry().node.entries.stream()
-                .filter(entry -> (entry.counted || isPreemptible(entry))
-                        && !growth.goal().involvesModel(entry.reserve.name()))
+                .filter(entry -> entry.isExpendable()
+                        ? isPreemptible(entry)
+                        : (entry.isCounted() || isPreemptible(entry))
+                                && !bookedEntries.contains(entry)
+                                && !growth.goal().involvesModel(entry.reserve.name()))
                 .sorted(leastValuableFirst)
                 .toList();
     }
 
     private boolean isPreemptible(Entry entry) {
-        return entry.expendable ? mode != Mode.COMPACT : mode == Mode.PREEMPT && !entry.reserve.critical();
+        return entry.isExpendable() ? mode != Mode.COMPACT : mode == Mode.PREEMPT && !entry.reserve.critical();
     }
 
     private @Nullable Growth findGrowth(Goal goal, Shortfall missing, Node node) {
         Reserve reserve = goal.reserve();
         double minSlots = reserve.critical() ? 1 : SLOT_TOLERANCE;
-        Entry existing = node.findEntry(reserve);
+        Entry existing = node.findCountedEntry(reserve);
         if (existing != null) {
             return missing.replicaCount() > 0 || existing == goal.source()
                     ? null
                     : new Growth(goal, existing, minSlots, missing.slots(), null);
         }
-        if (!canLoad(reserve, node) || !goal.destinations().test(node)) {
+        Entry added = new Entry(node, reserve);
+        if (!canLoad(reserve, node) || !goal.destinations().test(added)) {
             return null;
         }
-        Entry added = new Entry(node, reserve, reserve.version(), true);
         if (missing.replicaCount() > 0) {
             double slots = Math.max(0, missing.slots()) / missing.replicaCount();
             return new Growth(goal, added, 0, reserve.critical() ? Math.ceil(slots) : slots, null);
@@ -415,12 +437,16 @@ final class LayoutSearch {
     private boolean canLoad(Reserve reserve, Node node) {
         ModelState model = state.findModel(reserve.name());
         WorkerState worker = node.getWorker();
+        if (!reserve.allowsWorker(worker)
+                || !worker.allowsRuntime(reserve.version())
+                || node.findByVersion(reserve, reserve.version()) != null) {
+            return false;
+        }
         if (mode == Mode.CHECK) {
-            return worker.allowsRuntime(reserve.version());
+            return true;
         }
         long nowNanos = state.getRound().startNanos();
-        return worker.allowsRuntime(reserve.version())
-                && (reserve.critical()
+        return (reserve.critical()
                         ? !worker.getBackoffs().isDelayed(reserve.name(), nowNanos)
                         : !worker.getBackoffs().isFailing(reserve.name(), nowNanos))
                 && (model == null || !model.isFailingToLoad(nowNanos));
@@ -435,7 +461,9 @@ final class LayoutSearch {
             Entry entry = movable.get(index);
             List<Entry> earlier = movable.subList(0, index);
             List<Entry> prefix = movable.subList(0, index + 1);
-            if (entry.slots == UNPINNED || !growth.fitsWithout(prefix)) {
+            if (entry.slots == UNPINNED
+                    || !growth.fitsWithout(prefix)
+                    || (chainEntries != null && !chainEntries.add(entry))) {
                 continue;
             }
             double slots = computeSlotsToMove(growth, entry, earlier);
@@ -443,10 +471,8 @@ final class LayoutSearch {
             BooleanSupplier afterReplica = () -> freeCapacity(growth, earlier, depth, next);
             boolean found = isPreemptible(entry)
                     ? (slots > SLOT_TOLERANCE
-                                    && tryChange(
-                                            () -> layout.revokeSlots(entry, entry.slots - slots, !entry.expendable),
-                                            afterSlots))
-                            || tryChange(() -> layout.revokeSlots(entry, UNPINNED, !entry.expendable), afterReplica)
+                                    && tryChange(() -> layout.revokeSlots(entry, entry.slots - slots), afterSlots))
+                            || tryChange(() -> layout.revokeSlots(entry, UNPINNED), afterReplica)
                     : (slots > SLOT_TOLERANCE
                                     && moveSlots(
                                             entry, slots, getMaxCount(entry.reserve), growth.goal(), depth, afterSlots))
@@ -491,7 +517,7 @@ final class LayoutSearch {
     private boolean releaseEntry(
             Entry entry,
             long maxCount,
-            Predicate<Node> destinations,
+            Predicate<Entry> destinations,
             @Nullable Goal parent,
             int depth,
             BooleanSupplier next) {
