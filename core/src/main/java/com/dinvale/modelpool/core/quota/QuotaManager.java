@@ -2,12 +2,12 @@ package com.dinvale.modelpool.core.quota;
 
 import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.ModelChanges;
 import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
-import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.QuotaBatch;
 import com.dinvale.modelpool.api.proto.QuotaEntry;
 import java.util.*;
@@ -53,7 +53,7 @@ public final class QuotaManager {
     /** Until this time, loans and tokens from an earlier incarnation may be in use. */
     private final long shareStartNanos;
 
-    private Policy policy = Policy.getDefaultInstance();
+    private PolicySnapshot policy = PolicySnapshot.NONE;
     private long fencedRevision;
     private boolean active;
     private boolean draining;
@@ -147,24 +147,23 @@ public final class QuotaManager {
     public void onPolicy(PolicySnapshot snapshot, boolean fillNewModels) {
         long nowNanos = expireShares();
         boolean revisionSkipped = snapshot.getRevision() != policy.getRevision() + 1;
-        policy = snapshot.getPolicy();
+        ModelChanges changes = snapshot.compareModels(policy);
+        policy = snapshot;
         peers.policyRevision = policy.getRevision();
-        if (shares.updateTargets(policy, fencedRevision, nowNanos)) {
+        if (shares.updateTargets(policy.getPolicy(), fencedRevision, nowNanos)) {
             applyShares(nowNanos);
         }
-        removedNames.clear();
-        models.forEach((name, model) -> {
-            if (snapshot.findModel(name) == null) {
-                removedNames.add(name);
-                model.protocol.denyWaiters();
-            }
-            if (revisionSkipped || removedNames.contains(name)) {
-                // Under another quota, or as those of a new model, the peers' buckets may have filled faster.
-                model.discardSurplus();
-            }
-        });
+        changes.changed().forEach(model -> removedNames.remove(model.getName()));
+        removedNames.addAll(changes.listRemovedNames());
+        for (String name : removedNames) {
+            Objects.requireNonNull(models.get(name)).protocol.denyWaiters();
+        }
+        // Under another quota, or as those of a new model, the peers' buckets may have filled faster.
+        for (String name : revisionSkipped ? models.keySet() : removedNames) {
+            Objects.requireNonNull(models.get(name)).discardSurplus();
+        }
         dropRemovedModels();
-        for (ModelPolicy modelPolicy : policy.getModelsList()) {
+        for (ModelPolicy modelPolicy : changes.changed()) {
             ModelQuota model = models.get(modelPolicy.getName());
             if (model == null) {
                 ModelShare share = new ModelShare(peers, modelPolicy, nowNanos);
@@ -194,7 +193,7 @@ public final class QuotaManager {
 
     public void onFencedRevision(long revision) {
         fencedRevision = revision;
-        if (shares.updateTargets(policy, fencedRevision, clock.getNanos())) {
+        if (shares.updateTargets(policy.getPolicy(), fencedRevision, clock.getNanos())) {
             applyShares(clock.getNanos());
         }
     }

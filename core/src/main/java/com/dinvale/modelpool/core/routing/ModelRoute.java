@@ -85,7 +85,7 @@ final class ModelRoute<P> {
         quarantine = new InputQuarantine(scheduler);
     }
 
-    void setPolicy(ModelPolicy next, boolean gatewaysChanged) {
+    void setPolicy(ModelPolicy next) {
         ModelPolicy previous = model.getPolicy();
         model.setPolicy(next);
         signatures.keySet().removeIf(digest -> !model.isApproved(digest));
@@ -94,7 +94,7 @@ final class ModelRoute<P> {
         if (!next.getActiveDigest().equals(previous.getActiveDigest())) {
             quarantine.clear();
         }
-        if (gatewaysChanged || next.getPriority() != previous.getPriority()) {
+        if (next.getPriority() != previous.getPriority()) {
             replicas.resetStrategies();
         }
         if (servingDigest.isEmpty() || !next.equals(previous)) {
@@ -113,6 +113,10 @@ final class ModelRoute<P> {
     void onRolesChanged() {
         failCallsWithoutLoad();
         dispatchWaitingCalls();
+    }
+
+    void onGatewaysChanged() {
+        replicas.resetStrategies();
     }
 
     private void updateRoles() {

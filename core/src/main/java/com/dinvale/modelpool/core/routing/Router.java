@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.routing;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.ModelChanges;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
@@ -22,9 +23,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,24 +111,28 @@ public final class Router<P> {
     public void applyPolicy(PolicySnapshot policy) {
         PolicySnapshot previous = context.getPolicy();
         boolean gatewaysChanged = context.setPolicy(policy);
-        List<ModelRoute<P>> previousRoutes = List.copyOf(routes.values());
-        Set<String> changedModels = new HashSet<>(routes.keySet());
-        routes.keySet().removeIf(name -> policy.findModel(name) == null);
-        for (ModelPolicy model : policy.getPolicy().getModelsList()) {
-            routes.computeIfAbsent(model.getName(), _ -> new ModelRoute<>(shared, model))
-                    .setPolicy(model, gatewaysChanged);
+        ModelChanges changes = policy.compareModels(previous);
+        List<ModelRoute<P>> removedRoutes = changes.listRemovedNames().stream()
+                .map(name -> Objects.requireNonNull(routes.remove(name)))
+                .toList();
+        Set<String> changedApprovalNames = new HashSet<>(changes.listRemovedNames());
+        List<ModelRoute<P>> changedRoutes = new ArrayList<>();
+        for (ModelPolicy model : changes.changed()) {
+            ModelRoute<P> route = routes.computeIfAbsent(model.getName(), _ -> new ModelRoute<>(shared, model));
+            route.setPolicy(model);
+            changedRoutes.add(route);
             ModelPolicy known = previous.findModel(model.getName());
-            if (known != null && known.getApprovedList().equals(model.getApprovedList())) {
-                changedModels.remove(model.getName());
-            } else {
-                changedModels.add(model.getName());
+            if (known == null || !known.getApprovedList().equals(model.getApprovedList())) {
+                changedApprovalNames.add(model.getName());
             }
         }
-        previousRoutes.forEach(ModelRoute::failUnservableCalls);
-        workers.forEach(worker -> worker.onPolicy(changedModels));
-        policy.compareModels(previous).changed().stream()
-                .flatMap(model -> Stream.ofNullable(routes.get(model.getName())))
-                .forEach(ModelRoute::onRolesChanged);
+        if (gatewaysChanged) {
+            routes.values().forEach(ModelRoute::onGatewaysChanged);
+        }
+        removedRoutes.forEach(ModelRoute::failUnservableCalls);
+        changedRoutes.forEach(ModelRoute::failUnservableCalls);
+        workers.forEach(worker -> worker.onPolicy(changedApprovalNames));
+        changedRoutes.forEach(ModelRoute::onRolesChanged);
     }
 
     /** Applies what the leader says about the versions that serve. */
