@@ -19,14 +19,15 @@ public final class LocalProxies implements AutoCloseable {
     private final PortReservation ports = new PortReservation(Set.of());
     private final NodeProcesses processes;
 
-    /** Starts no process. {@code cpuSet} is a CPU list such as {@code 2-5}, or null for any CPU. */
+    /** Starts no process. Proxy {@code n} is in zone {@code n} modulo the cluster's zones. {@code cpuSet} is a CPU list such as {@code 2-5}, or null for any CPU. */
     public LocalProxies(ClusterManifest manifest, Path clusterDirectory, int count, @Nullable String cpuSet) {
         processes = new NodeProcesses(IntStream.range(0, count)
-                .mapToObj(index -> createNode(ROLE + "-" + index, manifest, clusterDirectory, cpuSet))
+                .mapToObj(index -> createNode(index, manifest, clusterDirectory, cpuSet))
                 .toList());
     }
 
-    private ClusterNode createNode(String id, ClusterManifest manifest, Path directory, @Nullable String cpuSet) {
+    private ClusterNode createNode(int index, ClusterManifest manifest, Path directory, @Nullable String cpuSet) {
+        String id = ROLE + "-" + index;
         int httpPort = ports.reservePorts();
         int grpcPort = httpPort + 1;
         List<String> command = new ArrayList<>(cpuSet == null ? List.of() : List.of("taskset", "--cpu-list", cpuSet));
@@ -41,6 +42,10 @@ public final class LocalProxies implements AutoCloseable {
                 manifest.selectNodes(NodeRole.GATEWAY).stream()
                         .map(gateway -> gateway.parseGrpcAddress().toString())
                         .collect(Collectors.joining(","))));
+        if (manifest.spec().zones() > 0) {
+            command.addAll(List.of(
+                    "--zone", ClusterSpec.formatZone(index % manifest.spec().zones())));
+        }
         if (manifest.caFile() != null) {
             command.addAll(List.of("--ca-file", manifest.caFile()));
         }

@@ -11,8 +11,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,6 +39,7 @@ public record NamespaceNetwork(String name, int subnetIndex) {
      */
     private static final String MAC_ADDRESS = "02:00:00:00:00:01";
 
+    private static final Pattern COUNTER = Pattern.compile("bytes (\\d+) comment \"(\\w+)\"");
     private static final Path NAMESPACE_DIRECTORY = Path.of("/run/netns");
 
     /** Whether this process can create namespaces, which needs root and iproute2. */
@@ -130,6 +134,48 @@ public record NamespaceNetwork(String name, int subnetIndex) {
                                 "rule " + verb + " from " + host + " blackhole",
                                 "rule " + verb + " to " + host + " blackhole"))
                         .toList());
+    }
+
+    /** Creates or replaces the nftables table {@code table} of the router, whose {@code rules} see every forwarded packet. */
+    public void setRules(String table, List<String> rules) {
+        List<String> lines = new ArrayList<>(List.of("add table ip " + table, "flush table ip " + table));
+        if (!rules.isEmpty()) {
+            lines.add("add chain ip " + table + " forward { type filter hook forward priority 0; }");
+            rules.forEach(rule -> lines.add("add rule ip " + table + " forward " + rule));
+        }
+        runNft(List.of("--file", "-"), lines);
+    }
+
+    /** Returns the bytes of the table's counters, summed by the comments of their rules. */
+    public Map<String, Long> readCounters(String table) {
+        return COUNTER.matcher(runNft(List.of("list", "table", "ip", table), List.of()))
+                .results()
+                .collect(Collectors.toMap(
+                        counter -> counter.group(2), counter -> Long.parseLong(counter.group(1)), Long::sum));
+    }
+
+    /** Whether {@link #setRules} works, which also needs nftables. */
+    public static boolean supportsRules() {
+        try {
+            runCommand(List.of("unshare", "--net", "nft", "add", "table", "ip", "probe"), List.of());
+            return isSupported();
+        } catch (OperationFailedException e) {
+            return false;
+        }
+    }
+
+    /** Formats the addresses of {@code nodes}, of which there must be one, as a set for a rule. */
+    public static String formatAddressSet(Stream<ClusterNode> nodes) {
+        return nodes.map(node -> node.parseHttpAddress().host()).collect(Collectors.joining(", ", "{ ", " }"));
+    }
+
+    private String runNft(List<String> arguments, List<String> inputLines) {
+        return runCommand(
+                Stream.concat(
+                                Stream.of("nsenter", "--net=" + getNamespaceFile(formatNamespace("router")), "nft"),
+                                arguments.stream())
+                        .toList(),
+                inputLines);
     }
 
     void deleteNamespaces() {

@@ -26,6 +26,12 @@ public final class ProcessGroups {
                 .sum();
     }
 
+    /** Returns the CPU time of the group's leader alone. */
+    public long getOwnCpuTicks(long group) {
+        ProcessStat stat = processesByGroup.getOrDefault(group, Map.of()).get(group);
+        return stat == null ? 0 : stat.cpuTicks();
+    }
+
     /** Returns the current threads of the group's processes. */
     public List<Long> listThreads(long group) {
         return processesByGroup.getOrDefault(group, Map.of()).keySet().stream()

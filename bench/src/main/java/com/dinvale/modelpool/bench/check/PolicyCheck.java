@@ -2,11 +2,15 @@ package com.dinvale.modelpool.bench.check;
 
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.bench.history.History;
+import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.HistoryEvent.PoolChanged;
 import com.dinvale.modelpool.bench.history.HistoryEvent.PoolRead;
 import com.dinvale.modelpool.bench.history.HistoryEvent.WorkerStatus;
 import com.dinvale.modelpool.bench.history.RunClock;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** P4. Every read of the pool shows the last acknowledged change, and every worker without a fault has it within 5 s. */
 final class PolicyCheck extends PromiseCheck {
@@ -73,13 +77,38 @@ final class PolicyCheck extends PromiseCheck {
         }
         List<PoolRead> reads = history.selectEvents(PoolRead.class);
         reads.forEach(this::checkRead);
+        int modelChangeCount = checkModelChanges();
         return createVerdict(
                 "P4",
                 "changes are durable and arrive within 5 s",
                 !reads.isEmpty() || sampleCount > 0,
                 formatText(
                         "%d acknowledged changes, %d reads, %d status samples",
-                        acknowledged.size(), reads.size(), sampleCount));
+                        acknowledged.size() + modelChangeCount, reads.size(), sampleCount));
+    }
+
+    /** Checks the changes of single models, of which none has a successor. Returns how many were acknowledged. */
+    private int checkModelChanges() {
+        Map<Integer, HistoryEvent.ModelChanged> changesByModel =
+                history.selectEvents(HistoryEvent.ModelChanged.class).stream()
+                        .filter(change -> change.acknowledgedMicros() != RunClock.NEVER)
+                        .collect(Collectors.toMap(change -> change.policy().model(), change -> change));
+        for (HistoryEvent.ModelsRead read : history.selectEvents(HistoryEvent.ModelsRead.class)) {
+            for (HistoryEvent.ModelPolicy actual : read.models()) {
+                HistoryEvent.ModelChanged change = changesByModel.get(actual.model());
+                if (change != null
+                        && change.acknowledgedMicros() <= read.requestedMicros()
+                        && !Set.copyOf(change.policy().approvedDigests())
+                                .equals(Set.copyOf(actual.approvedDigests()))) {
+                    addViolation(() -> formatText(
+                            "the pool read at %.3f s lacks the acknowledged %s of %s",
+                            history.convertToSeconds(read.requestedMicros()),
+                            change.kind(),
+                            workload.getModels().get(actual.model()).name()));
+                }
+            }
+        }
+        return changesByModel.size();
     }
 
     private void checkRead(PoolRead read) {

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.bench.check;
 
 import com.dinvale.modelpool.bench.history.History;
+import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ModelPolicy;
 import com.dinvale.modelpool.bench.history.HistoryEvent.PoolChanged;
 import com.dinvale.modelpool.bench.history.RunClock;
@@ -22,18 +23,21 @@ final class PolicyTimeline {
         history.getWorkload().getModels().forEach(model -> versionsByModel.add(new ArrayList<>()));
         for (PoolChanged change : history.selectEvents(PoolChanged.class)) {
             for (ModelPolicy policy : change.models()) {
-                List<Version> versions = versionsByModel.get(policy.model());
-                if (!versions.isEmpty()) {
-                    Version previous = versions.removeLast();
-                    versions.add(new Version(
-                            previous.policy,
-                            previous.fromMicros,
-                            change.sentMicros() - error,
-                            change.acknowledgedMicros() + error));
-                }
-                versions.add(new Version(policy, change.sentMicros() - error, RunClock.NEVER, RunClock.NEVER));
+                addVersion(policy, change.sentMicros() - error, change.acknowledgedMicros() + error);
             }
         }
+        for (HistoryEvent.ModelChanged change : history.selectEvents(HistoryEvent.ModelChanged.class)) {
+            addVersion(change.policy(), change.sentMicros() - error, change.acknowledgedMicros() + error);
+        }
+    }
+
+    private void addVersion(ModelPolicy policy, long sentMicros, long acknowledgedMicros) {
+        List<Version> versions = versionsByModel.get(policy.model());
+        if (!versions.isEmpty()) {
+            Version previous = versions.removeLast();
+            versions.add(new Version(previous.policy, previous.fromMicros, sentMicros, acknowledgedMicros));
+        }
+        versions.add(new Version(policy, sentMicros, RunClock.NEVER, RunClock.NEVER));
     }
 
     List<Version> getVersions(int model) {

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.bench.check;
 
 import com.dinvale.modelpool.bench.history.Attempt;
 import com.dinvale.modelpool.bench.history.History;
+import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.HistoryEvent.StreamEnded;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import java.util.BitSet;
@@ -11,11 +12,25 @@ import java.util.Map;
 /** P1. Only a gateway with an injected fault may lose an attempt, and one that drains must leave room to fail over. */
 final class TerminalReplyCheck extends PromiseCheck {
     private final Map<Long, BitSet> endedByStream = new HashMap<>();
+    private final Map<Integer, HistoryEvent.ModelChanged> changesByModel = new HashMap<>();
     private long requestCount;
     private long excusedCount;
 
     TerminalReplyCheck(History history, FaultTimeline faults) {
         super(history, faults);
+        history.selectEvents(HistoryEvent.ModelChanged.class)
+                .forEach(change -> changesByModel.put(change.policy().model(), change));
+    }
+
+    /** Whether the attempt's model may have been deleted already, or its creation may not have reached every gateway. */
+    private boolean isPossiblyUnknown(Attempt attempt) {
+        HistoryEvent.ModelChanged change = changesByModel.get(attempt.model);
+        return change != null
+                && switch (change.kind()) {
+                    case CREATE -> attempt.sentMicros < change.acknowledgedMicros() + PolicyTimeline.PROPAGATION_MICROS;
+                    case RETRAIN -> false;
+                    case DELETE -> attempt.endMicros >= change.sentMicros();
+                };
     }
 
     private BitSet getEndedRequests(int source, int stream) {
@@ -34,8 +49,11 @@ final class TerminalReplyCheck extends PromiseCheck {
         }
         switch (attempt.code) {
             case WRONG_ANSWER -> addViolation(attempt, "the answer or id does not belong to the request");
-            case MALFORMED_REPLY, INVALID ->
-                addViolation(attempt, "the reply is not a result, or a documented overload or fallback");
+            case MALFORMED_REPLY, INVALID -> {
+                if (attempt.code != ReplyCode.INVALID || !isPossiblyUnknown(attempt)) {
+                    addViolation(attempt, "the reply is not a result, or a documented overload or fallback");
+                }
+            }
             case DUPLICATE_REPLY -> addViolation(attempt, "its connection carried a second terminal reply");
             case TRANSPORT_ERROR, NO_REPLY -> {
                 boolean failedOver = !attempt.last

@@ -15,6 +15,10 @@ public class Attempt {
     public int attemptIndex;
 
     public int model;
+
+    /** 0 for none; otherwise the number in the tenant's name. */
+    public int tenant;
+
     public int gateway;
     /** When the request's first attempt was due. */
     public long scheduledMicros;

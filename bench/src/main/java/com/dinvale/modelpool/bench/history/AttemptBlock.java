@@ -14,7 +14,7 @@ public final class AttemptBlock {
     public static final int TICK_MICROS = 10;
 
     static final int CAPACITY = 8192;
-    private static final int COLUMN_COUNT = 8;
+    private static final int COLUMN_COUNT = 9;
 
     private final int stream;
     private final long[][] columns = new long[COLUMN_COUNT][CAPACITY];
@@ -38,6 +38,7 @@ public final class AttemptBlock {
         columns[5][size] = attempt.gateway;
         columns[6][size] = 2L * attempt.attemptIndex + (attempt.last ? 1 : 0);
         columns[7][size] = 32L * attempt.digestIndex + attempt.code.getId();
+        columns[8][size] = attempt.tenant;
         previousEnd = end;
         previousRequest = attempt.requestIndex;
         return ++size == CAPACITY;
@@ -74,6 +75,10 @@ public final class AttemptBlock {
         }
         long[][] columns = new long[COLUMN_COUNT][size];
         for (long[] column : columns) {
+            // Releases up to 0.4.0 wrote no tenants.
+            if (column == columns[COLUMN_COUNT - 1] && input.isAtEnd()) {
+                break;
+            }
             for (int index = 0; index < size; index++) {
                 column[index] = input.readSInt64();
             }
@@ -89,6 +94,7 @@ public final class AttemptBlock {
             attempt.last = columns[6][index] % 2 == 1;
             attempt.digestIndex = (int) (columns[7][index] / 32);
             attempt.code = ReplyCode.getById((int) (columns[7][index] % 32));
+            attempt.tenant = (int) columns[8][index];
             consumer.accept(attempt);
         }
     }

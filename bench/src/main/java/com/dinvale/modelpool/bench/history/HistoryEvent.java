@@ -2,6 +2,7 @@ package com.dinvale.modelpool.bench.history;
 
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.bench.scenario.Action;
+import com.dinvale.modelpool.bench.scenario.ChurnPlan;
 import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
@@ -63,6 +64,22 @@ public sealed interface HistoryEvent {
             List<ModelPolicy> models)
             implements HistoryEvent {}
 
+    /**
+     * A change of one model, repeated until it was acknowledged. Those of different models overlap.
+     *
+     * @param acknowledgedMicros {@link RunClock#NEVER} if it never was
+     * @param policy without a digest after a deletion
+     */
+    record ModelChanged(
+            long scheduledMicros, long sentMicros, long acknowledgedMicros, ChurnPlan.Kind kind, ModelPolicy policy)
+            implements HistoryEvent {}
+
+    /** The models of the {@link ChurnPlan} as a read of the pool showed them; a missing one has no digest. */
+    record ModelsRead(long requestedMicros, List<ModelPolicy> models) implements HistoryEvent {}
+
+    /** Totals since the start of the cluster, by the keys of {@code ZoneSampler}. */
+    record ZoneBytesCounted(long atMicros, Map<String, Long> bytes) implements HistoryEvent {}
+
     record ModelPolicy(int model, double quotaRps, List<String> approvedDigests) {}
 
     record PoolRead(long requestedMicros, long receivedMicros, long revision, String fingerprint)
@@ -97,9 +114,10 @@ public sealed interface HistoryEvent {
     /**
      * CPU time since the previous sample.
      *
-     * @param cpuMillisByNode by node id; {@code worker} is all of the host's workers, and {@code generator} this process
+     * @param cpuMillisByNode by node id; {@code worker} is all of the host's workers, {@code model} their children, living or exited, and {@code generator} this process
      * @param contentionMillis {@code machine} is the time used by all processes, and {@code stolen} the time that a
-     *     hypervisor withheld; a gateway's id or {@code generator} is the longest that one of its threads was runnable but waited for a CPU
+     *     hypervisor withheld; {@code busy:ROLE} is the mean use of the CPUs on which a role may run;
+     *     a gateway's id or {@code generator} is the longest that one of its threads was runnable but waited for a CPU
      */
     record CpuSampled(long atMicros, Map<String, Long> cpuMillisByNode, Map<String, Long> contentionMillis)
             implements HistoryEvent {}

@@ -125,6 +125,10 @@ public final class HostRun {
                 + hosts.getGenerators().size() + " generators; the hardware is the first host's"));
         for (ScenarioEvent.Fault fault : HostFaults.listFaults(scenario)) {
             if (fault.action() == Action.RESTART
+                    || fault.zone() != null
+                    || (fault.packets() != null
+                            && (fault.action() == Action.DROP_PACKETS
+                                    || !fault.packets().equals(ScenarioEvent.Packets.ALL)))
                     || (fault.action() == Action.PARTITION && fault.leader() && options.externalPartitions)) {
                 throw new InvalidInputException("the " + fault.action().getLabel() + " at " + fault.atS()
                         + " s cannot be scheduled in advance on many hosts; run this scenario with 'modelpool bench'");

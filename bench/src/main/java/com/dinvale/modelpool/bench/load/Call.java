@@ -12,6 +12,9 @@ final class Call extends Attempt {
     /** Counts the attempts that were retries; a failover is not one. */
     int retryCount;
 
+    /** The index of the client's zone. */
+    int zone;
+
     boolean failedOver;
     boolean done;
     /** Abandons the attempt at its transport. */
@@ -20,6 +23,10 @@ final class Call extends Attempt {
 
     Call(ClientService service) {
         this.service = service;
+    }
+
+    String formatTenant() {
+        return "tenant-" + tenant;
     }
 
     void complete(ReplyCode replyCode) {

@@ -6,9 +6,11 @@ import com.dinvale.modelpool.bench.history.AttemptBlock;
 import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import com.dinvale.modelpool.bench.history.RunClock;
+import com.dinvale.modelpool.bench.scenario.Scenario;
 import com.dinvale.modelpool.bench.scenario.Scenario.Retry;
 import com.dinvale.modelpool.bench.scenario.Scenario.Traffic;
 import com.dinvale.modelpool.bench.scenario.Workload.Model;
+import com.dinvale.modelpool.launcher.ClusterSpec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
@@ -20,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's share of a client service: open-loop arrivals, gateway choice, failover, retries and recording. */
@@ -58,7 +61,12 @@ final class ClientService {
     private final @Nullable Retry retry;
     private final long deadlineMicros;
     private final long clientTimeoutMicros;
-    private final Sender sender;
+    /** By the index of the client's zone. */
+    private final List<Sender> senders;
+
+    private final ClientZones zones;
+    private final @Nullable SessionQueue sessions;
+    private final @Nullable Zipf tenantRanks;
     /** Every attempt has the same timeout, so they expire in the order in which they were sent. */
     private final ArrayDeque<Call> sentCalls = new ArrayDeque<>();
 
@@ -88,7 +96,19 @@ final class ClientService {
         long seed = new SplittableRandom(context.workload().getScenario().seed()).nextLong();
         List<Model> models = context.workload().selectModels(traffic.model());
         idPrefix = globalStream + "-";
-        arrivals = new ArrivalProcess(traffic, share, clock, seed + globalStream, clock.readMicros());
+        zones = target.zones();
+        Scenario.Sessions shape = traffic.sessions();
+        sessions = shape == null
+                ? null
+                : new SessionQueue(shape, models, context.workload().getChurn(), clock, seed ^ globalStream);
+        Scenario.Tenants tenants = traffic.tenants();
+        tenantRanks = tenants == null ? null : new Zipf(tenants.count(), tenants.zipf());
+        arrivals = new ArrivalProcess(
+                traffic,
+                shape == null ? share : share / shape.meanRequests(),
+                clock,
+                seed + globalStream,
+                clock.readMicros());
         popularity = new Popularity(traffic, models, seed + ((long) trafficIndex << 32));
         payloads = new Payloads(traffic, seed, globalStream);
         gatewayRandom = new SplittableRandom(seed - 1 - globalStream);
@@ -105,17 +125,23 @@ final class ClientService {
                 traffic.computePeakRate() * share * models.getFirst().group().computeMs() / 1000 + traffic.burstSize();
         String clientKey =
                 target.clientKeys().isEmpty() ? null : target.clientKeys().get(trafficIndex);
-        sender = switch (context.protocol()) {
-            case JAVA_CLIENT -> new JavaClientSender(gateways, clientKey, loop);
-            case GRPC, REST ->
-                NettySender.createForGateways(context.protocol(), gateways, clientKey, loop, peakConcurrency);
-            case PROXY -> NettySender.createForProxy(target.proxies().get(trafficIndex), clientKey, loop);
-        };
+        senders = IntStream.range(0, zones.getCount())
+                .<Sender>mapToObj(zone -> switch (context.protocol()) {
+                    case JAVA_CLIENT ->
+                        new JavaClientSender(
+                                gateways, zones.getCount() == 1 ? "" : ClusterSpec.formatZone(zone), clientKey, loop);
+                    case GRPC, REST ->
+                        NettySender.createForGateways(context.protocol(), gateways, clientKey, loop, peakConcurrency);
+                    case PROXY ->
+                        NettySender.createForProxy(
+                                target.proxies().get(trafficIndex * zones.getCount() + zone), clientKey, loop);
+                })
+                .toList();
     }
 
     /** Starts the load. The future completes once the scenario has ended and every request with it. */
     CompletableFuture<Void> start() {
-        sender.getConnected()
+        CompletableFuture.allOf(senders.stream().map(Sender::getConnected).toArray(CompletableFuture[]::new))
                 .thenRunAsync(
                         () -> {
                             // The warm-up's arrivals up to now are dropped. Measured ones never are.
@@ -134,7 +160,7 @@ final class ClientService {
     /** Call it once the event loop has stopped, which closes the connections on it. */
     void close() {
         verifier.shutdownNow();
-        sender.close();
+        senders.forEach(Sender::close);
     }
 
     private void runTick() {
@@ -150,14 +176,15 @@ final class ClientService {
                     break;
                 }
                 for (int index = 0; index < traffic.burstSize(); index++) {
-                    startRequest(nextArrivalMicros);
+                    startArrival(nextArrivalMicros);
                 }
                 nextArrivalMicros = count + 1 < MAX_ARRIVALS_PER_TICK
                         ? RunClock.NEVER
                         : arrivals.advanceUntil(Math.min(endMicros, now + 2 * MAX_TICK_MICROS));
             }
+            long nextMicros = Math.min(nextArrivalMicros, continueSessions(now, endMicros));
             expireCalls(now);
-            if (now >= endMicros && nextArrivalMicros == RunClock.NEVER && openRequestCount == 0) {
+            if (now >= endMicros && nextMicros == RunClock.NEVER && openRequestCount == 0) {
                 context.history().addBlock(block);
                 block = new AttemptBlock(stream);
                 context.history().addEvent(new HistoryEvent.StreamEnded(stream, requestCount));
@@ -166,7 +193,7 @@ final class ClientService {
             } else {
                 loop.schedule(
                         this::runTick,
-                        Math.min(MAX_TICK_MICROS, nextArrivalMicros - clock.readMicros()),
+                        Math.min(MAX_TICK_MICROS, nextMicros - clock.readMicros()),
                         TimeUnit.MICROSECONDS);
             }
         } catch (RuntimeException e) {
@@ -174,12 +201,45 @@ final class ClientService {
         }
     }
 
-    private void startRequest(long scheduledMicros) {
-        Model model = popularity.selectModel((scheduledMicros - clock.getStartMicros()) / 1e6, arrivals.drawUniform());
+    private void startArrival(long scheduledMicros) {
+        if (sessions != null) {
+            sessions.startSession(scheduledMicros, drawTenant());
+        } else {
+            startRequest(
+                    scheduledMicros,
+                    popularity.selectModel((scheduledMicros - clock.getStartMicros()) / 1e6, arrivals.drawUniform()),
+                    drawTenant());
+        }
+    }
+
+    /** Tenant 1 is the heavy one, and the others follow by rank. */
+    private int drawTenant() {
+        Scenario.Tenants tenants = traffic.tenants();
+        if (tenants == null || tenantRanks == null) {
+            return 0;
+        }
+        return arrivals.drawUniform() < tenants.heavyShare() ? 1 : 2 + tenantRanks.selectRank(arrivals.drawUniform());
+    }
+
+    /** Sends the sessions' requests that are due, and returns the time of the next one. */
+    private long continueSessions(long now, long endMicros) {
+        if (sessions == null) {
+            return RunClock.NEVER;
+        }
+        for (int count = 0; count < MAX_ARRIVALS_PER_TICK && sessions.getNextMicros(endMicros) <= now; count++) {
+            SessionQueue.Request request = sessions.takeRequest();
+            startRequest(request.scheduledMicros(), request.model(), request.tenant());
+        }
+        return sessions.getNextMicros(endMicros);
+    }
+
+    private void startRequest(long scheduledMicros, Model model, int tenant) {
         Call call = new Call(this);
         call.requestIndex = requestCount++;
         call.requestId = idPrefix + call.requestIndex;
         call.model = model.index();
+        call.tenant = tenant;
+        call.zone = zones.drawZone(gatewayRandom);
         call.modelName = model.name();
         call.scheduledMicros = scheduledMicros;
         openRequestCount++;
@@ -188,19 +248,20 @@ final class ClientService {
     }
 
     private void sendCall(Call call, int avoidedGateway) {
-        call.gateway = sender.selectsGateways() ? Attempt.UNKNOWN_GATEWAY : selectGateway(avoidedGateway);
+        Sender sender = senders.get(call.zone);
+        call.gateway = sender.selectsGateways() ? Attempt.UNKNOWN_GATEWAY : selectGateway(call.zone, avoidedGateway);
         call.sentMicros = clock.readMicros();
         sentCalls.add(call);
         sender.sendCall(call);
     }
 
-    /** Draws by weight among the ready gateways other than {@code avoided}; failing that, among all. */
-    private int selectGateway(int avoided) {
+    /** Draws by weight among the ready gateways other than {@code avoided}, preferably in {@code zone}; failing that, among all. */
+    private int selectGateway(int zone, int avoided) {
         int selected = -1;
         double totalWeight = 0;
         for (int index = 0; index < gatewayWeights.length; index++) {
             if (index != avoided && gateways.isReady(index)) {
-                double weight = Math.max(gatewayWeights[index], 1e-12);
+                double weight = Math.max(gatewayWeights[index], 1e-12) * (index % zones.getCount() == zone ? 1 : 1e-9);
                 totalWeight += weight;
                 selected = gatewayRandom.nextDouble() * totalWeight < weight ? index : selected;
             }
@@ -286,7 +347,7 @@ final class ClientService {
     /** Records the attempt, and starts the next one if the request fails over or is retried. */
     private void recordOutcome(Call call, ReplyCode code) {
         call.code = code;
-        boolean gatewayUnavailable = !sender.selectsGateways()
+        boolean gatewayUnavailable = call.gateway != Attempt.UNKNOWN_GATEWAY
                 && (code == ReplyCode.TRANSPORT_ERROR || code == ReplyCode.POLICY_STALE || code == ReplyCode.DRAINING);
         if (gatewayUnavailable) {
             gateways.markUnready(call.gateway);
@@ -342,6 +403,8 @@ final class ClientService {
         copy.requestIndex = call.requestIndex;
         copy.requestId = call.requestId;
         copy.model = call.model;
+        copy.tenant = call.tenant;
+        copy.zone = call.zone;
         copy.modelName = call.modelName;
         copy.scheduledMicros = call.scheduledMicros;
         copy.attemptIndex = call.attemptIndex;

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 abstract class Connection extends ChannelInboundHandlerAdapter {
     static final AsciiString OUTCOME_HEADER = AsciiString.cached(Outcome.OUTCOME_HEADER);
     static final AsciiString REASON_HEADER = AsciiString.cached(Outcome.REASON_HEADER);
+    static final AsciiString TENANT_HEADER = AsciiString.cached("modelpool-tenant");
     static final int BODY_BYTES_PER_TURN = 128 << 10;
     private static final List<Reason> REASONS = List.of(Reason.values());
     private static final int BATCH_BYTES = 64 << 10;

@@ -151,6 +151,9 @@ final class GrpcConnection extends Connection {
                     AsciiString.of("grpc-timeout"),
                     AsciiString.of(Math.ceilDiv(call.service.getClientTimeoutMicros(), 1000) + "m"));
         }
+        if (call.tenant > 0) {
+            headers.set(TENANT_HEADER, AsciiString.of(call.formatTenant()));
+        }
         nextStreamId += 2;
         streams.put(stream.id, stream);
         call.canceller = () -> cancelStream(stream);

@@ -21,12 +21,13 @@ final class JavaClientSender implements Sender {
     private final ModelPoolClient client;
     private final EventLoop loop;
 
-    JavaClientSender(Gateways gateways, @Nullable String clientKey, EventLoop loop) {
+    JavaClientSender(Gateways gateways, String zone, @Nullable String clientKey, EventLoop loop) {
         this.loop = loop;
         ModelPoolClient.Builder builder = ModelPoolClient.builder(gateways.getEndpoints().stream()
                         .map(Gateways.Endpoint::grpc)
                         .toList())
                 .setCallbackExecutor(Runnable::run)
+                .setZone(zone)
                 .setRetryOverloads(false);
         if (clientKey != null) {
             builder.setClientKey(clientKey);

@@ -3,7 +3,6 @@ package com.dinvale.modelpool.bench.load;
 import com.dinvale.modelpool.bench.scenario.Scenario.Traffic;
 import com.dinvale.modelpool.bench.scenario.Workload.Model;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -11,7 +10,7 @@ import java.util.SplittableRandom;
 /** Spreads a service's requests over its models by a Zipf law, whose ranking is redrawn at intervals. */
 final class Popularity {
     private final List<Model> models;
-    private final double[] cumulativeWeights;
+    private final Zipf zipf;
     private final double reshuffleS;
     private final long seed;
     private List<Model> ranking;
@@ -22,9 +21,7 @@ final class Popularity {
         this.seed = seed;
         reshuffleS = traffic.reshuffleS();
         ranking = models;
-        cumulativeWeights = new double[models.size()];
-        Arrays.setAll(cumulativeWeights, rank -> Math.pow(rank + 1, -traffic.zipf()));
-        Arrays.parallelPrefix(cumulativeWeights, Double::sum);
+        zipf = new Zipf(models.size(), traffic.zipf());
     }
 
     Model selectModel(double scenarioSeconds, double uniform) {
@@ -34,7 +31,6 @@ final class Popularity {
             ranking = new ArrayList<>(models);
             Collections.shuffle(ranking, new SplittableRandom(seed + epoch));
         }
-        int index = Arrays.binarySearch(cumulativeWeights, uniform * cumulativeWeights[models.size() - 1]);
-        return ranking.get(index >= 0 ? index : -index - 1);
+        return ranking.get(zipf.selectRank(uniform));
     }
 }

@@ -77,7 +77,9 @@ final class RestConnection extends Connection {
         String bodyStart = "{\"id\":\"" + newCall.requestId
                 + "\",\"inputs\":[{\"name\":\"input\",\"datatype\":\"BYTES\",\"shape\":[1],\"data\":[\"";
         String head = "POST /v2/models/" + newCall.modelName + fixedHeaders
-                + (bodyStart.length() + payload.readableBytes() + BODY_END.length) + "\r\n\r\n" + bodyStart;
+                + (bodyStart.length() + payload.readableBytes() + BODY_END.length)
+                + (newCall.tenant > 0 ? "\r\n" + TENANT_HEADER + ": " + newCall.formatTenant() : "") + "\r\n\r\n"
+                + bodyStart;
         unsent = Unpooled.wrappedBuffer(
                 Unpooled.wrappedBuffer(head.getBytes(US_ASCII)), payload, Unpooled.wrappedBuffer(BODY_END));
         scheduleFlush();

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.bench.history.Attempt;
 import com.dinvale.modelpool.bench.history.History;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import com.dinvale.modelpool.bench.scenario.Workload.Model;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
@@ -23,6 +24,7 @@ final class GroupStatistics {
     private final Latencies lags = new Latencies();
     private final List<Latencies> latenciesBySecond;
     private final Map<ReplyCode, Long> replies = new EnumMap<>(ReplyCode.class);
+    private final TenantStatistics tenants;
     private final int[] offered;
     private final int[] attempts;
     private final int[] goodput;
@@ -35,6 +37,7 @@ final class GroupStatistics {
         firstModel = history.getWorkload().selectModels(name).getFirst();
         int seconds = history.countSeconds();
         latenciesBySecond = Stream.generate(Latencies::new).limit(seconds).toList();
+        tenants = new TenantStatistics(seconds);
         offered = new int[seconds];
         attempts = new int[seconds];
         goodput = new int[seconds];
@@ -64,12 +67,32 @@ final class GroupStatistics {
             return;
         }
         offered[second]++;
+        tenants.addRequest(second, attempt.tenant, success);
         replies.merge(attempt.code, 1L, Long::sum);
         if (!success) {
             (refusal ? refused : failed)[second]++;
         }
         latencies.addRequest(attempt);
         latenciesBySecond.get(second).addRequest(attempt);
+    }
+
+    TenantStatistics getTenants() {
+        return tenants;
+    }
+
+    double computeP99Ms(int fromS, int toS) {
+        Latencies merged = new Latencies();
+        latenciesBySecond.subList(fromS, toS).forEach(merged::addAll);
+        return merged.computePercentileMs(99);
+    }
+
+    /** Returns NaN if no request was scheduled in the range. */
+    double computeSuccessRatio(int fromS, int toS) {
+        return 1
+                - IntStream.range(fromS, toS)
+                                .mapToDouble(second -> refused[second] + failed[second])
+                                .sum()
+                        / Arrays.stream(offered, fromS, toS).asDoubleStream().sum();
     }
 
     Report.Group createGroup(List<Integer> readyReplicas) {

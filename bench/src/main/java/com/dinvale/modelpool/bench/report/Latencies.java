@@ -2,6 +2,7 @@ package com.dinvale.modelpool.bench.report;
 
 import com.dinvale.modelpool.bench.history.Attempt;
 import com.dinvale.modelpool.bench.history.ReplyCode;
+import com.dinvale.modelpool.bench.history.RunClock;
 import org.HdrHistogram.AbstractHistogram;
 import org.HdrHistogram.PackedHistogram;
 
@@ -10,17 +11,29 @@ final class Latencies {
     private final AbstractHistogram histogram = new PackedHistogram(3);
     private long infiniteCount;
 
+    /** {@link RunClock#NEVER} stands for no result. */
     void addMicros(long micros) {
-        histogram.recordValue(Math.max(0, micros) / 10);
+        if (micros == RunClock.NEVER) {
+            infiniteCount++;
+        } else {
+            histogram.recordValue(Math.max(0, micros) / 10);
+        }
+    }
+
+    void addAll(Latencies other) {
+        histogram.add(other.histogram);
+        infiniteCount += other.infiniteCount;
     }
 
     /** Adds the request that ended with {@code lastAttempt}, from its scheduled send time. */
     void addRequest(Attempt lastAttempt) {
-        if (lastAttempt.code == ReplyCode.RESULT) {
-            addMicros(lastAttempt.endMicros - lastAttempt.scheduledMicros);
-        } else {
-            infiniteCount++;
-        }
+        addMicros(computeLatencyMicros(lastAttempt));
+    }
+
+    static long computeLatencyMicros(Attempt lastAttempt) {
+        return lastAttempt.code == ReplyCode.RESULT
+                ? lastAttempt.endMicros - lastAttempt.scheduledMicros
+                : RunClock.NEVER;
     }
 
     /** Returns 0 if there are no values. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The figures of one run. Times are seconds from the end of the warm-up. A latency is infinite if its percentile falls on
  * requests without a result.
  *
+ * @param limits how the generator or the host limited the run
  * @param errors reasons why the scenario was not carried out as written
  */
 public record Report(
@@ -35,7 +36,10 @@ public record Report(
         Map<String, Long> proxyCounts,
         List<Change> changes,
         List<Fault> faults,
-        List<Shortage> shortages) {
+        List<Shortage> shortages,
+        List<String> limits,
+        List<Crossing> crossings,
+        @Nullable Churn churn) {
     public record Goal(String model, String measure, double actual, double limit, boolean met) {}
 
     /**
@@ -83,9 +87,9 @@ public record Report(
     /**
      * How the pool met a step that at least doubled a model's or group's rate.
      *
-     * @param boundRps the goodput that the scenario allows in the second of {@code rampS}, or else in the surge's last second
-     * @param rampS until the end of the first second with 90% of the bound; null if there was none
-     * @param refusedWithinQuota until then, how many fewer requests were admitted than the quota allowed
+     * @param boundRps the goodput that the scenario allows in the first whole second that reaches 90% of it, or else in the surge's last second
+     * @param rampS until the end of the first tenth of a second with 90% of the bound that the next second sustains; null if there was none
+     * @param refusedWithinQuota until the end of that whole second, how many fewer requests were admitted than the quota allowed
      * @param reserveRateShare until then, the lowest goodput of a second over the rate of the reserved slots; null without a reserve
      * @param criticalP99BeforeMs of the critical models, in the 15 s before the step
      * @param criticalP99DuringMs of the critical models, in the 15 s after the step
@@ -94,7 +98,7 @@ public record Report(
             String model,
             int atS,
             double boundRps,
-            @Nullable Integer rampS,
+            @Nullable Double rampS,
             long refusedWithinQuota,
             @Nullable Double reserveRateShare,
             double criticalP99BeforeMs,
@@ -129,7 +133,7 @@ public record Report(
     /**
      * CPU use during the measured time.
      *
-     * @param meanCores by role, with the workers' own processes but not their models'
+     * @param meanCores by role, with the workers' own processes as {@code worker}, and their children as {@code model}
      */
     public record Cpu(
             double gatewayMicrosPerAttempt,
@@ -215,4 +219,15 @@ public record Report(
             double usedCpus,
             double leftCpus,
             @Nullable Double resultShare) {}
+
+    /**
+     * The bytes of one kind of traffic that crossed zones.
+     *
+     * @param hop {@code proxy} to gateways, {@code dispatch} to workers, or {@code artifact} between workers, which includes the warm-up
+     * @param healthyRatio the part that crossed before the first fault
+     */
+    public record Crossing(String hop, long bytes, long crossedBytes, double healthyRatio) {}
+
+    /** The changes of single models, each timed from its scheduled start until its acknowledgement. */
+    public record Churn(int count, double p50Ms, double p99Ms) {}
 }

@@ -6,12 +6,14 @@ import com.dinvale.modelpool.bench.check.Checker;
 import com.dinvale.modelpool.bench.check.FaultTimeline;
 import com.dinvale.modelpool.bench.check.Verdict;
 import com.dinvale.modelpool.bench.history.History;
+import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.HistoryEvent.Finished;
 import com.dinvale.modelpool.bench.history.HistoryEvent.RunError;
 import com.dinvale.modelpool.bench.history.HistoryEvent.Started;
 import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.history.RunHeader;
 import com.dinvale.modelpool.bench.scenario.Scenario;
+import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
 import com.dinvale.modelpool.bench.scenario.Workload;
 import com.dinvale.modelpool.launcher.Directories;
 import java.io.IOException;
@@ -23,8 +25,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Derives a report from a history. */
 public final class Reports {
@@ -55,6 +59,7 @@ public final class Reports {
         SlotTimeStatistics slotStatistics = new SlotTimeStatistics(history, faults);
         SurgeStatistics surges = new SurgeStatistics(history, slotStatistics);
         ShortageStatistics shortages = new ShortageStatistics(history);
+        ModelStatistics models = new ModelStatistics(history);
         Latencies lag = new Latencies();
         int[] attemptsBySecond = new int[history.countSeconds()];
         history.forEachAttempt(attempt -> {
@@ -62,6 +67,7 @@ public final class Reports {
             slotStatistics.addAttempt(attempt);
             surges.addAttempt(attempt);
             shortages.addAttempt(attempt);
+            models.addAttempt(attempt);
             int second = history.findSecond(attempt.sentMicros);
             if (second >= 0 && second < attemptsBySecond.length) {
                 attemptsBySecond[second]++;
@@ -75,14 +81,35 @@ public final class Reports {
         List<Report.Group> groups = statistics.entrySet().stream()
                 .map(entry -> entry.getValue().createGroup(placement.listReadyReplicas(entry.getKey())))
                 .toList();
-        Goals evaluation = new Goals();
+        Goals evaluation = new Goals(models);
         for (Report.Group group : groups) {
             Scenario.Expectation expected = header.scenario().expect().get(group.name());
             if (expected != null) {
-                evaluation.addGroup(group, expected);
+                Scenario.ModelGroup modelGroup =
+                        workload.selectModels(group.name()).getFirst().group();
+                evaluation.addGroup(
+                        group,
+                        Objects.requireNonNull(statistics.get(group.name())),
+                        second -> surges.computeBound(modelGroup, second),
+                        expected);
             }
         }
         shortages.listShortages().forEach(evaluation::addShortage);
+        List<Report.Crossing> crossings = ResourceStatistics.listCrossings(history);
+        crossings.stream()
+                .filter(crossing -> !crossing.hop().equals("artifact"))
+                .forEach(crossing -> evaluation.addMaximum(
+                        "pool",
+                        "max_cross_zone_ratio[" + crossing.hop() + "]",
+                        crossing.healthyRatio(),
+                        header.scenario().pool().maxCrossZoneRatio()));
+        Report.Churn churn = summarizeChurn(history);
+        for (ScenarioEvent event : header.scenario().events()) {
+            if (churn != null && event instanceof ScenarioEvent.Churn planned) {
+                evaluation.addMaximum(
+                        planned.model(), "acknowledged_p99_ms", churn.p99Ms(), planned.acknowledgedP99Ms());
+            }
+        }
         List<Report.Goal> goals = evaluation.getGoals();
         Report.SlotTime slotTime = slotStatistics.createSlotTime();
         List<String> errors = listErrors(history, slotTime);
@@ -124,7 +151,23 @@ public final class Reports {
                 ResourceStatistics.sumProxyCounts(history),
                 placement.listChanges(),
                 groupFaults(history, faults),
-                shortages.listShortages());
+                shortages.listShortages(),
+                Limits.listLimits(history, lag.computePercentileMs(99)),
+                crossings,
+                churn);
+    }
+
+    private static Report.@Nullable Churn summarizeChurn(History history) {
+        List<HistoryEvent.ModelChanged> changes = history.selectEvents(HistoryEvent.ModelChanged.class);
+        Latencies latencies = new Latencies();
+        changes.forEach(change -> latencies.addMicros(
+                change.acknowledgedMicros() == RunClock.NEVER
+                        ? RunClock.NEVER
+                        : change.acknowledgedMicros() - change.scheduledMicros()));
+        return changes.isEmpty()
+                ? null
+                : new Report.Churn(
+                        changes.size(), latencies.computePercentileMs(50), latencies.computePercentileMs(99));
     }
 
     private static List<String> listErrors(History history, Report.SlotTime slotTime) {

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.bench.report;
 
 import com.dinvale.modelpool.bench.history.History;
+import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ArtifactPushed;
 import com.dinvale.modelpool.bench.history.HistoryEvent.CpuSampled;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ProxyCounted;
@@ -18,9 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** The figures on CPU, memory, the store and the proxies. */
+/** The figures on CPU, memory, the store, the proxies and the zones. */
 final class ResourceStatistics {
     private static final long MERGE_WINDOW_MICROS = 10 * RunClock.SECOND;
 
@@ -81,7 +83,7 @@ final class ResourceStatistics {
                                 List<Double> cores =
                                         key.equals("machine") ? contention.machineCores() : contention.stolenCores();
                                 cores.set(second, cores.get(second) + seconds);
-                            } else {
+                            } else if (!key.startsWith("busy:")) {
                                 List<Double> waits =
                                         key.equals("generator") ? contention.generatorWait() : contention.gatewayWait();
                                 waits.set(second, Math.max(waits.get(second), seconds));
@@ -134,6 +136,30 @@ final class ResourceStatistics {
         history.selectEvents(ProxyCounted.class)
                 .forEach(proxy -> proxy.counts().forEach((name, count) -> counts.merge(name, count, Long::sum)));
         return counts;
+    }
+
+    static List<Report.Crossing> listCrossings(History history) {
+        List<Map<String, Long>> samples = history.selectEvents(HistoryEvent.ZoneBytesCounted.class).stream()
+                .map(HistoryEvent.ZoneBytesCounted::bytes)
+                .toList();
+        List<Report.Crossing> crossings = new ArrayList<>();
+        for (String hop : List.of("proxy", "dispatch", "artifact")) {
+            if (samples.size() == 3 && samples.getLast().containsKey(hop)) {
+                Map<String, Long> first = hop.equals("artifact") ? Map.of() : samples.getFirst();
+                ToLongFunction<Map<String, Long>> total =
+                        sample -> sample.getOrDefault(hop, 0L) - first.getOrDefault(hop, 0L);
+                ToLongFunction<Map<String, Long>> crossed = sample -> total.applyAsLong(sample)
+                        - sample.getOrDefault(hop + "_local", 0L)
+                        + first.getOrDefault(hop + "_local", 0L);
+                crossings.add(new Report.Crossing(
+                        hop,
+                        total.applyAsLong(samples.getLast()),
+                        crossed.applyAsLong(samples.getLast()),
+                        Reports.roundFigure((double) crossed.applyAsLong(samples.get(1))
+                                / (double) Math.max(1, total.applyAsLong(samples.get(1))))));
+            }
+        }
+        return crossings;
     }
 
     static Report.Store computeStore(History history) {

@@ -1,7 +1,9 @@
 package com.dinvale.modelpool.bench.report;
 
+import com.dinvale.modelpool.bench.check.Checker;
 import com.dinvale.modelpool.bench.history.Attempt;
 import com.dinvale.modelpool.bench.history.History;
+import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.scenario.Action;
 import com.dinvale.modelpool.bench.scenario.Scenario;
 import com.dinvale.modelpool.bench.scenario.Scenario.ModelGroup;
@@ -9,20 +11,29 @@ import com.dinvale.modelpool.bench.scenario.Scenario.RateStep;
 import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
 import com.dinvale.modelpool.bench.scenario.Workload;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The figures of each surge. Its goodput bound comes from the scenario and the faults, never from the pool's replicas. */
 final class SurgeStatistics {
     private static final double MIN_RATE_FACTOR = 2;
     private static final double RAMP_SHARE = 0.9;
     private static final int COMPARED_SECONDS = 15;
+    private static final int TENTHS = 10;
 
     private final History history;
     private final Workload workload;
     private final Scenario scenario;
     private final SlotTimeStatistics slotTime;
     private final List<Step> steps = new ArrayList<>();
+
+    /** By group, and by tenth of a second. */
+    private final Map<String, int[]> goodputByGroup = new HashMap<>();
 
     private record Step(ModelGroup group, int second, Latencies criticalBefore, Latencies criticalDuring) {}
 
@@ -36,16 +47,21 @@ final class SurgeStatistics {
                 double rate = computeOfferedRate(group, second);
                 if (rate > 0 && rate >= MIN_RATE_FACTOR * computeOfferedRate(group, second - 1)) {
                     steps.add(new Step(group, second, new Latencies(), new Latencies()));
+                    goodputByGroup.putIfAbsent(group.name(), new int[TENTHS * history.countSeconds()]);
                 }
             }
         }
     }
 
     void addAttempt(Attempt attempt) {
+        Workload.Model model = workload.getModels().get(attempt.model);
+        int[] goodput = goodputByGroup.get(model.group().name());
+        long tenth = Math.floorDiv(attempt.endMicros - history.getStartMicros(), RunClock.SECOND / TENTHS);
+        if (goodput != null && tenth >= 0 && tenth < goodput.length && Checker.isSuccess(attempt, model)) {
+            goodput[(int) tenth]++;
+        }
         int second = history.findSecond(attempt.scheduledMicros);
-        if (!attempt.last
-                || second < 0
-                || !workload.getModels().get(attempt.model).group().hasCriticalPriority()) {
+        if (!attempt.last || second < 0 || !model.group().hasCriticalPriority()) {
             return;
         }
         for (Step step : steps) {
@@ -73,15 +89,13 @@ final class SurgeStatistics {
         double lowestGoodput = Double.POSITIVE_INFINITY;
         double refusedWithinQuota = 0;
         double boundRps = 0;
-        Integer rampS = null;
-        for (int second = step.second; second < endSecond && rampS == null; second++) {
+        boolean reached = false;
+        for (int second = step.second; second < endSecond && !reached; second++) {
             int offered = series.offered().get(second);
             refusedWithinQuota += Math.min(offered, computeQuota(group, second))
                     - (offered - series.refused().get(second));
             boundRps = computeBound(group, second);
-            rampS = series.goodput().get(second) >= RAMP_SHARE * boundRps
-                    ? Integer.valueOf(second + 1 - step.second)
-                    : null;
+            reached = series.goodput().get(second) >= RAMP_SHARE * boundRps;
             // The first second's results lag its requests by one compute time.
             if (second > step.second) {
                 lowestGoodput = Math.min(lowestGoodput, series.goodput().get(second));
@@ -91,7 +105,7 @@ final class SurgeStatistics {
                 group.name(),
                 step.second,
                 Math.rint(boundRps),
-                rampS,
+                findRampS(step, endSecond),
                 Math.max(0, Math.round(refusedWithinQuota)),
                 reserveRate > 0 && Double.isFinite(lowestGoodput)
                         ? Reports.roundFigure(lowestGoodput / reserveRate)
@@ -100,8 +114,25 @@ final class SurgeStatistics {
                 step.criticalDuring.computePercentileMs(99));
     }
 
+    /** One tenth of a second may reach the bound by chance, so the second that begins with it must do so too. */
+    private @Nullable Double findRampS(Step step, int endSecond) {
+        int[] goodput = Objects.requireNonNull(goodputByGroup.get(step.group.name()));
+        for (int second = step.second; second < endSecond; second++) {
+            double minRps = RAMP_SHARE * computeBound(step.group, second);
+            for (int tenth = TENTHS * second;
+                    tenth <= Math.min(TENTHS * (second + 1) - 1, TENTHS * (endSecond - 1));
+                    tenth++) {
+                if (TENTHS * goodput[tenth] >= minRps
+                        && Arrays.stream(goodput, tenth, tenth + TENTHS).sum() >= minRps) {
+                    return (double) (tenth + 1 - TENTHS * step.second) / TENTHS;
+                }
+            }
+        }
+        return null;
+    }
+
     /** Returns the group's demand, or else what the slots allow that the other groups neither use nor own exclusively. */
-    private double computeBound(ModelGroup group, int second) {
+    double computeBound(ModelGroup group, int second) {
         double freeSlots = slotTime.computeLiveSlotSeconds(second, second + 1);
         for (ModelGroup other : scenario.models()) {
             double exclusiveSlots =

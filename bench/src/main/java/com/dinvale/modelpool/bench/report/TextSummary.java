@@ -195,6 +195,26 @@ public final class TextSummary {
                                     fault.atS(),
                                     fault.untilS() == null ? "" : formatNumber(fault.untilS()))));
         }
+        if (!report.crossings().isEmpty()) {
+            addLine(
+                    "zones      bytes that crossed: %s",
+                    joinItems(
+                            report.crossings(),
+                            crossing -> String.format(
+                                    Locale.ROOT,
+                                    "%s %.1f%% before the first fault and %.1f of %.1f MiB in all",
+                                    crossing.hop(),
+                                    100 * crossing.healthyRatio(),
+                                    (double) crossing.crossedBytes() / (1 << 20),
+                                    (double) crossing.bytes() / (1 << 20))));
+        }
+        Report.Churn churn = report.churn();
+        if (churn != null) {
+            addLine(
+                    "churn      %d changes of single models, acknowledged in %s ms at p50 and %s at p99",
+                    churn.count(), formatNumber(churn.p50Ms()), formatNumber(churn.p99Ms()));
+        }
+        report.limits().forEach(limit -> addLine("LIMIT      %s", limit));
         for (Report.Shortage shortage : report.shortages()) {
             addLine(
                     "shortage   %.1f..%.1f s: %d %s nodes that used %.2f CPUs were left %.2f by %s%s",
@@ -336,6 +356,6 @@ public final class TextSummary {
                         .round(new MathContext(digits))
                         .stripTrailingZeros()
                         .toPlainString()
-                : "inf";
+                : Double.isNaN(value) ? "no data" : "inf";
     }
 }

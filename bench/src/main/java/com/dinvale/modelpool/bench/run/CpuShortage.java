@@ -74,7 +74,13 @@ final class CpuShortage {
         } finally {
             context.getHistory()
                     .addEvent(new HistoryEvent.CpuWithheld(
-                            fromMicros, untilMicros, fault.role(), ids.size(), limit, usedCpus, leftCpus));
+                            fromMicros,
+                            untilMicros,
+                            Objects.requireNonNull(fault.role()),
+                            ids.size(),
+                            limit,
+                            usedCpus,
+                            leftCpus));
         }
         context.printProgress(">>> end of " + fault.action().getLabel());
     }

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.bench.history.HistoryEvent.FaultEnded;
 import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.scenario.Action;
 import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
+import com.dinvale.modelpool.bench.scenario.Workload;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.launcher.ClusterNode;
 import com.dinvale.modelpool.launcher.NodeProcesses;
@@ -21,7 +22,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,24 +34,24 @@ public final class FaultInjector {
     private final NodeProcesses processes;
     private final AdminClient admin;
     private final StatusSampler sampler;
-    private final @Nullable BiConsumer<List<String>, Boolean> partitioner;
+    private final @Nullable NetworkFaults network;
     /** The newest fault of each node that has one. */
     private final Map<String, ScenarioEvent.Fault> openFaults = new ConcurrentHashMap<>();
 
     private final Set<ScenarioEvent.Fault> unfinishedRestarts = ConcurrentHashMap.newKeySet();
 
-    /** Without a {@code partitioner}, a partition becomes a pause. */
+    /** Without a {@code network}, a partition becomes a pause. */
     public FaultInjector(
             RunContext context,
             NodeProcesses processes,
             AdminClient admin,
             StatusSampler sampler,
-            @Nullable BiConsumer<List<String>, Boolean> partitioner) {
+            @Nullable NetworkFaults network) {
         this.context = context;
         this.processes = processes;
         this.admin = admin;
         this.sampler = sampler;
-        this.partitioner = partitioner;
+        this.network = network;
     }
 
     /** Begins each of the scenario's faults at its time, on the nodes that {@code victims} returns then. */
@@ -84,14 +84,16 @@ public final class FaultInjector {
             unfinishedRestarts.remove(fault);
             return;
         }
-        BiConsumer<List<String>, Boolean> network = fault.action() == Action.PARTITION ? partitioner : null;
         Action action = fault.action() == Action.PARTITION && network == null ? Action.PAUSE : fault.action();
-        recordBeginning(fault, action, ids);
-        if (network != null) {
-            network.accept(ids, true);
-        } else if (action == Action.KILL || action == Action.PAUSE) {
-            ids.forEach(action == Action.KILL ? processes::killNode : processes::pauseNode);
+        String failedZone = fault.role() == null
+                        && Set.of(Action.KILL, Action.PAUSE, Action.PARTITION).contains(action)
+                ? context.getWorkload().findZone(ids.getFirst())
+                : null;
+        if (failedZone != null) {
+            context.getClientZones().setFailed(failedZone, true);
         }
+        recordBeginning(fault, action, ids);
+        Runnable endFault = beginFault(fault, action, ids);
         printFault(action.getLabel(), ids);
         Double durationS = fault.durationS();
         long endMicros =
@@ -106,14 +108,36 @@ public final class FaultInjector {
         }
         context.getClock().sleepUntil(endMicros);
         printFault("end of " + action.getLabel(), ids);
-        if (network != null) {
-            network.accept(ids, false);
-        } else if (action == Action.PAUSE) {
-            ids.forEach(processes::resumeNode);
-        } else if (action == Action.KILL) {
+        boolean restarts = action == Action.KILL || fault.wipeDisk();
+        if (restarts) {
+            ids.forEach(processes::killNode);
+        }
+        endFault.run();
+        if (restarts) {
             ids.parallelStream().forEach(id -> processes.startNode(id, fault.wipeDisk()));
         }
         waitForRecovery(fault, ids);
+        if (failedZone != null) {
+            context.getClientZones().setFailed(failedZone, false);
+        }
+    }
+
+    /** Returns the step that ends the fault, apart from a restart. */
+    private Runnable beginFault(ScenarioEvent.Fault fault, Action action, List<String> ids) {
+        return switch (action) {
+            case PARTITION, DROP_PACKETS ->
+                Objects.requireNonNull(network)
+                        .dropPackets(ids, Objects.requireNonNullElse(fault.packets(), ScenarioEvent.Packets.ALL));
+            case PAUSE -> {
+                ids.forEach(processes::pauseNode);
+                yield () -> ids.forEach(processes::resumeNode);
+            }
+            case KILL -> {
+                ids.forEach(processes::killNode);
+                yield () -> {};
+            }
+            default -> () -> {};
+        };
     }
 
     private void slowNodes(ScenarioEvent.Fault fault, List<String> ids, long endMicros) throws InterruptedException {
@@ -169,7 +193,8 @@ public final class FaultInjector {
                     READY_TIMEOUT,
                     () -> "the pinned replicas after restarting " + batch,
                     () -> sampler.getLatest().sample().requestedMicros() > readyMicros
-                            && (fault.role() != NodeRole.WORKER || sampler.countMissingPinned() == 0));
+                            && (batch.stream().noneMatch(id -> Workload.parseRole(id) == NodeRole.WORKER)
+                                    || sampler.countMissingPinned() == 0));
         }
     }
 
@@ -177,7 +202,7 @@ public final class FaultInjector {
         long atMicros = context.getClock().readMicros();
         for (String id : ids) {
             openFaults.put(id, fault);
-            context.getHistory().addEvent(new FaultBegan(atMicros, action, fault.role(), id));
+            context.getHistory().addEvent(new FaultBegan(atMicros, action, Workload.parseRole(id), id));
         }
         sampler.requestFastSampling();
     }
@@ -216,8 +241,8 @@ public final class FaultInjector {
 
     /** Records an error for each node that has exited without a fault, and for each restart that has not finished. */
     public void checkNodes() {
-        unfinishedRestarts.forEach(fault -> context.recordError("the restart of role "
-                + fault.role().getLabel() + " at " + fault.atS() + " s had not finished when the run ended"));
+        unfinishedRestarts.forEach(fault ->
+                context.recordError("the restart at " + fault.atS() + " s had not finished when the run ended"));
         processes.getNodes().stream()
                 .map(ClusterNode::id)
                 .filter(id -> !openFaults.containsKey(id) && !processes.isRunning(id))

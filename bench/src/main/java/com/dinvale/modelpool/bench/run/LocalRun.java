@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.bench.run;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.bench.history.History;
 import com.dinvale.modelpool.bench.history.HistoryEvent.Finished;
 import com.dinvale.modelpool.bench.history.HistoryEvent.Started;
@@ -55,6 +56,7 @@ public final class LocalRun {
     private final PrintStream output;
     private final RunHeader header;
     private final boolean namespaces;
+    private final boolean packetRules;
     private final Map<String, String> cpuSets;
 
     /**
@@ -92,6 +94,7 @@ public final class LocalRun {
                         settings.extensionS(),
                         endpoints.size())
                 .applyTo(source);
+        checkScenario(scenario, protocol, !external);
         Scenario.Pool pool = scenario.pool();
         directory = createOutputDirectory(outputDirectory);
         List<String> notes = new ArrayList<>();
@@ -107,13 +110,26 @@ public final class LocalRun {
         if (settings.sizeScale() == null) {
             notes.add("chose --size-scale " + (sizeScale == 1 ? "1" : "1/256") + " for this machine's memory and disk");
         }
-        boolean partitions = !external
-                && scenario.events().stream()
-                        .anyMatch(event ->
-                                event instanceof ScenarioEvent.Fault fault && fault.action() == Action.PARTITION);
-        namespaces = partitions && NamespaceNetwork.isSupported();
-        if (partitions && !namespaces) {
-            notes.add("partitions are replaced with pauses, because network namespaces need root and iproute2");
+        List<ScenarioEvent.Fault> networkFaults = scenario.events().stream()
+                .filter(ScenarioEvent.Fault.class::isInstance)
+                .map(ScenarioEvent.Fault.class::cast)
+                .filter(fault ->
+                        !external && (fault.action() == Action.PARTITION || fault.action() == Action.DROP_PACKETS))
+                .toList();
+        boolean zones = !external && pool.zones() > 0;
+        boolean needsRules = networkFaults.stream()
+                .anyMatch(fault -> fault.packets() != null && !fault.packets().equals(ScenarioEvent.Packets.ALL));
+        packetRules = (zones || needsRules) && NamespaceNetwork.supportsRules();
+        namespaces = packetRules || (!needsRules && !networkFaults.isEmpty() && NamespaceNetwork.isSupported());
+        if (!namespaces && networkFaults.stream().anyMatch(fault -> fault.action() == Action.DROP_PACKETS)) {
+            throw new OperationFailedException("drop_packets needs root, iproute2 and nftables");
+        }
+        if (!networkFaults.isEmpty() && !namespaces) {
+            notes.add("partitions are replaced with pauses, because network namespaces need root and iproute2"
+                    + (needsRules ? ", and these partitions nftables" : ""));
+        }
+        if (zones && !packetRules) {
+            notes.add("the bytes between nodes are not counted by zone, which needs root, iproute2 and nftables");
         }
         if (external) {
             notes.add("the load goes to "
@@ -154,6 +170,20 @@ public final class LocalRun {
                 1,
                 external,
                 notes);
+    }
+
+    /** Refuses a scaled scenario that could not be run, without starting anything. Returns its models. */
+    public static Workload checkScenario(Scenario scenario, Protocol protocol, boolean startsPool) {
+        if (protocol == Protocol.JAVA_CLIENT
+                && scenario.traffic().stream().anyMatch(traffic -> traffic.tenants() != null)) {
+            throw new InvalidInputException(
+                    "the scenario has tenants, which --protocol java-client cannot send; use grpc, rest or proxy");
+        }
+        Workload workload = new Workload(scenario, 1, "wait");
+        if (startsPool) {
+            PoolDriver.checkPool(workload);
+        }
+        return workload;
     }
 
     /** Creates {@code directory}, which must not hold another run or a cluster, because a run deletes its cluster's data. */
@@ -197,7 +227,8 @@ public final class LocalRun {
                 ? List.of()
                 : Collections.nCopies(header.scenario().traffic().size(), servers.clientKey);
         try (Gateways gateways = new Gateways(servers.endpoints, servers.authorityFile);
-                LoadGenerator load = context.startLoad(new LoadTarget(gateways, clientKeys, List.of()), 0, 1)) {
+                LoadGenerator load = context.startLoad(
+                        new LoadTarget(gateways, clientKeys, List.of(), context.getClientZones()), 0, 1)) {
             warmUp(context, load::takeProgress, () -> true, 0, 0);
             context.startTask(new ResourceSampler(context, List::of, true)::runCpuSampling);
             RunPhases.printProgressUntil(context, load::takeProgress, load.getFinished()::isDone);
@@ -256,7 +287,8 @@ public final class LocalRun {
                 cluster.getProcesses(),
                 cluster.getAdminClient(),
                 sampler,
-                namespaces ? cluster::setPartitioned : null);
+                namespaces ? new NetworkFaults(cluster) : null);
+        ZoneSampler zones = new ZoneSampler(context, cluster.getManifest(), clients, packetRules);
         context.printProgress("pushing the artifacts");
         pool.pushArtifacts(cluster.getManifest(), cluster.getDirectory().resolve("artifacts"));
         context.startTask(sampler::runSampling);
@@ -290,10 +322,11 @@ public final class LocalRun {
             Future<?> changes = context.startTask(pool::runChanges);
             context.startTask(resources::runCpuSampling);
             context.startTask(resources::runResourceSampling);
+            Future<?> zoneBytes = context.startTask(zones::runSampling);
             Future<?> proxyCounts = context.startTask(clients::recordProxyCounters);
             RunContext.Task recordStoreTotals = RunPhases.startStoreSampling(context, cluster.getManifest());
             RunPhases.printProgressUntil(context, progress, load.getFinished()::isDone);
-            RunPhases.waitForTasks(List.of(load.getFinished(), faults, changes, proxyCounts));
+            RunPhases.waitForTasks(List.of(load.getFinished(), faults, changes, zoneBytes, proxyCounts));
             injector.checkNodes();
             context.stopTasks();
             pool.readPool();

@@ -3,13 +3,17 @@ package com.dinvale.modelpool.bench.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.bench.Json;
+import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ArtifactPushed;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ModelPolicy;
 import com.dinvale.modelpool.bench.history.HistoryEvent.PoolChanged;
 import com.dinvale.modelpool.bench.history.HistoryEvent.PoolRead;
 import com.dinvale.modelpool.bench.history.RunClock;
+import com.dinvale.modelpool.bench.scenario.ChurnPlan;
 import com.dinvale.modelpool.bench.scenario.Scenario.ModelGroup;
 import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
 import com.dinvale.modelpool.bench.scenario.Workload;
@@ -27,12 +31,17 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Pushes a scenario's artifacts, applies its pool and changes one at a time, and reads the pool back. */
+/** Pushes a scenario's artifacts, applies its pool and changes, and reads the pool back. */
 public final class PoolDriver {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
     private static final long CHANGE_TIMEOUT_MICROS = 90 * RunClock.SECOND;
@@ -45,6 +54,7 @@ public final class PoolDriver {
     private final AdminClient admin;
     private final StatusSampler sampler;
     private final List<ModelState> states;
+    private final Set<String> churnedNames;
 
     private static final class ModelState {
         final Model model;
@@ -69,6 +79,9 @@ public final class PoolDriver {
         this.sampler = sampler;
         workload = context.getWorkload();
         states = workload.getModels().stream().map(ModelState::new).toList();
+        churnedNames = workload.getChurn().getChanges().stream()
+                .map(change -> change.model().name())
+                .collect(Collectors.toSet());
     }
 
     /** Pushes every artifact, those of later rollouts too, through {@code scratchDirectory}. */
@@ -104,12 +117,31 @@ public final class PoolDriver {
         Directories.deleteDirectory(directory);
     }
 
+    /** Throws what the controllers would say about the workload's pool file. */
+    static void checkPool(Workload workload) {
+        List<ModelState> models =
+                workload.getModels().stream().map(ModelState::new).toList();
+        models.forEach(state ->
+                state.digests.add("sha256:" + "0".repeat(Digests.createSha256().getDigestLength() * 2)));
+        try {
+            PoolFile.parseJson(createPool(workload, models.stream()).toString().getBytes(UTF_8));
+        } catch (InvalidInputException e) {
+            throw new InvalidInputException("the scenario's models make no valid pool: " + e.getMessage(), e);
+        }
+    }
+
     public void applyInitialPool() throws InterruptedException {
-        applyPool("initial pool", workload.getModels());
+        applyPool(
+                "initial pool",
+                workload.getModels().stream()
+                        .filter(model -> workload.getChurn().findKind(model) != ChurnPlan.Kind.CREATE)
+                        .toList(),
+                false);
     }
 
     /** Applies the scenario's changes at their times. */
     public void runChanges() throws InterruptedException {
+        List<Future<?>> writers = startWriters();
         for (ScenarioEvent event : workload.getScenario().events()) {
             if (event instanceof ScenarioEvent.Change change) {
                 context.getClock().sleepUntil(context.getClock().convertScenarioTime(change.atS()));
@@ -123,21 +155,75 @@ public final class PoolDriver {
                         default -> throw new IllegalArgumentException(change.action() + " is not a change");
                     }
                 }
-                applyPool(change.action().getLabel() + " " + change.model(), models);
+                applyPool(change.action().getLabel() + " " + change.model(), models, !writers.isEmpty());
             }
+        }
+        RunPhases.waitForTasks(writers);
+    }
+
+    private List<Future<?>> startWriters() {
+        List<Future<?>> writers = new ArrayList<>();
+        workload.getChurn().getChanges().stream()
+                .collect(Collectors.groupingBy(ChurnPlan.Change::event))
+                .forEach((event, changes) -> {
+                    Queue<ChurnPlan.Change> queue = new ConcurrentLinkedQueue<>(changes);
+                    for (int index = 0; index < event.writers(); index++) {
+                        writers.add(context.startTask(() -> {
+                            for (ChurnPlan.Change change = queue.poll(); change != null; change = queue.poll()) {
+                                changeModel(change);
+                            }
+                        }));
+                    }
+                });
+        return writers;
+    }
+
+    private void changeModel(ChurnPlan.Change change) throws InterruptedException {
+        RunClock clock = context.getClock();
+        long scheduledMicros = clock.convertScenarioTime(change.atS());
+        clock.sleepUntil(scheduledMicros);
+        ModelState state = states.get(change.model().index());
+        state.active = state.digests.size() - 1;
+        boolean deletes = change.kind() == ChurnPlan.Kind.DELETE;
+        long sentMicros = clock.readMicros();
+        long acknowledgedMicros = RunClock.NEVER;
+        try {
+            sendUntilAcknowledged(
+                    change.kind() + " of " + change.model().name(),
+                    deletes ? "DELETE" : "PUT",
+                    "/v1/pool/models/" + change.model().name(),
+                    deletes ? null : createEntry(workload, state).toString());
+            acknowledgedMicros = clock.readMicros();
+        } finally {
+            context.getHistory()
+                    .addEvent(new HistoryEvent.ModelChanged(
+                            scheduledMicros,
+                            sentMicros,
+                            acknowledgedMicros,
+                            change.kind(),
+                            new ModelPolicy(
+                                    change.model().index(),
+                                    state.quotaRps,
+                                    deletes ? List.of() : state.listApproved())));
         }
     }
 
-    private void applyPool(String description, List<Model> changedModels) throws InterruptedException {
-        ObjectNode pool = createPool();
-        String body = pool.toString();
+    /** With {@code merge}, only {@code changedModels} are sent, so that the writers of single models are not overwritten. */
+    private void applyPool(String description, List<Model> changedModels, boolean merge) throws InterruptedException {
+        ObjectNode pool = createPool(
+                workload,
+                states.stream().filter(state -> workload.getChurn().findKind(state.model) != ChurnPlan.Kind.CREATE));
+        String body = (merge
+                        ? createPool(workload, changedModels.stream().map(model -> states.get(model.index())))
+                        : pool)
+                .toString();
         RunClock clock = context.getClock();
         long sentMicros = clock.readMicros();
         long acknowledgedMicros = RunClock.NEVER;
         long revision = 0;
         sampler.requestFastSampling();
         try {
-            revision = putUntilAcknowledged(description, body, sentMicros + CHANGE_TIMEOUT_MICROS);
+            revision = sendUntilAcknowledged(description, "PUT", merge ? "/v1/pool?merge" : "/v1/pool", body);
             acknowledgedMicros = clock.readMicros();
             context.printProgress(description + ": acknowledged as revision " + revision + " in "
                     + (acknowledgedMicros - sentMicros) / 1000 + " ms");
@@ -157,15 +243,18 @@ public final class PoolDriver {
         }
     }
 
-    private long putUntilAcknowledged(String description, String body, long timeoutMicros) throws InterruptedException {
-        while (true) {
+    private long sendUntilAcknowledged(String description, String method, String path, @Nullable String body)
+            throws InterruptedException {
+        long timeoutMicros = context.getClock().readMicros() + CHANGE_TIMEOUT_MICROS;
+        for (boolean repeated = false; ; repeated = true) {
             AdminReply reply;
             try {
-                reply = admin.sendRequest("PUT", "/v1/pool", body, Map.of(), REQUEST_TIMEOUT);
+                reply = admin.sendRequest(method, path, body, Map.of(), REQUEST_TIMEOUT);
             } catch (OperationFailedException e) {
                 reply = new AdminReply(503, String.valueOf(e.getMessage()));
             }
-            if (reply.status() == 200) {
+            // An attempt with an unknown outcome may have deleted the model.
+            if (reply.status() == 200 || (repeated && reply.status() == 404 && method.equals("DELETE"))) {
                 return reply.parseJson().path("revision").asLong(0);
             }
             if (reply.status() < 500 || context.getClock().readMicros() > timeoutMicros) {
@@ -176,39 +265,45 @@ public final class PoolDriver {
         }
     }
 
-    private ObjectNode createPool() {
+    private static ObjectNode createPool(Workload workload, Stream<ModelState> included) {
         ObjectNode pool = Json.MAPPER.createObjectNode();
-        ArrayNode models = pool.putArray("models");
-        for (ModelState state : states) {
-            ModelGroup group = state.model.group();
-            ObjectNode model = models.addObject()
-                    .put("name", state.model.name())
-                    .put("priority", group.priority())
-                    .put("runtime", "synthetic")
-                    .put("active_digest", state.digests.get(state.active))
-                    .put("memory", workload.computeMemoryBytes(state.model))
-                    .put("deadline", Math.round(group.deadlineMs()) + "ms");
-            state.listApproved().forEach(model.putArray("approved_digests")::add);
-            model.putObject("quota").put("rate", state.quotaRps);
-            if (group.hasCriticalPriority()) {
-                model.put("fallback", "manual-review");
-            }
-            if (group.reserveSlots() > 0 || group.minReplicas() > 0) {
-                model.putObject("reserve").put("slots", group.reserveSlots()).put("replicas", group.minReplicas());
-            }
-            if (group.standbyReplicas() != null) {
-                model.put("standby_replicas", group.standbyReplicas());
-            }
-            if (group.prefetch() != null) {
-                model.put("prefetch", group.prefetch());
-            }
-        }
+        pool.putArray("models")
+                .addAll(included.map(state -> createEntry(workload, state)).toList());
         return pool;
     }
 
-    private static String computeFingerprint(JsonNode pool) {
+    private static ObjectNode createEntry(Workload workload, ModelState state) {
+        ModelGroup group = state.model.group();
+        ObjectNode model = Json.MAPPER
+                .createObjectNode()
+                .put("name", state.model.name())
+                .put("priority", group.priority())
+                .put("runtime", "synthetic")
+                .put("active_digest", state.digests.get(state.active))
+                .put("memory", workload.computeMemoryBytes(state.model))
+                .put("deadline", Math.round(group.deadlineMs()) + "ms");
+        state.listApproved().forEach(model.putArray("approved_digests")::add);
+        model.putObject("quota").put("rate", state.quotaRps);
+        if (group.hasCriticalPriority()) {
+            model.put("fallback", "manual-review");
+        }
+        if (group.reserveSlots() > 0 || group.minReplicas() > 0) {
+            model.putObject("reserve").put("slots", group.reserveSlots()).put("replicas", group.minReplicas());
+        }
+        if (group.standbyReplicas() != null) {
+            model.put("standby_replicas", group.standbyReplicas());
+        }
+        if (group.prefetch() != null) {
+            model.put("prefetch", group.prefetch());
+        }
+        return model;
+    }
+
+    /** Leaves out the models that change singly, for which {@link HistoryEvent.ModelsRead} is the evidence. */
+    private String computeFingerprint(JsonNode pool) {
         String text = pool.path("models")
                 .valueStream()
+                .filter(model -> !churnedNames.contains(model.path("name").asString("")))
                 .map(model -> String.format(
                         Locale.ROOT,
                         "%s %.4f %d %s",
@@ -235,12 +330,33 @@ public final class PoolDriver {
     /** Records the pool, unless no controller can answer. */
     public void readPool() {
         long requestedMicros = context.getClock().readMicros();
-        StatusSampler.fetchJson(admin, "/v1/pool")
-                .ifPresent(pool -> context.getHistory()
-                        .addEvent(new PoolRead(
+        StatusSampler.fetchJson(admin, "/v1/pool").ifPresent(pool -> {
+            context.getHistory()
+                    .addEvent(new PoolRead(
+                            requestedMicros,
+                            context.getClock().readMicros(),
+                            pool.path("revision").asLong(0),
+                            computeFingerprint(pool)));
+            if (!churnedNames.isEmpty()) {
+                Map<String, JsonNode> entries = pool.path("models")
+                        .valueStream()
+                        .collect(Collectors.toMap(model -> model.path("name").asString(), model -> model));
+                context.getHistory()
+                        .addEvent(new HistoryEvent.ModelsRead(
                                 requestedMicros,
-                                context.getClock().readMicros(),
-                                pool.path("revision").asLong(0),
-                                computeFingerprint(pool))));
+                                churnedNames.stream()
+                                        .map(name -> {
+                                            JsonNode entry = entries.getOrDefault(name, Json.MAPPER.missingNode());
+                                            return new ModelPolicy(
+                                                    workload.findModelIndex(name),
+                                                    entry.at("/quota/rate").asDouble(0),
+                                                    entry.path("approved_digests")
+                                                            .valueStream()
+                                                            .map(JsonNode::asString)
+                                                            .toList());
+                                        })
+                                        .toList()));
+            }
+        });
     }
 }

@@ -6,14 +6,18 @@ import com.dinvale.modelpool.bench.history.HistoryEvent.ResourcesSampled;
 import com.dinvale.modelpool.bench.history.HistoryEvent.RoleResources;
 import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.launcher.ClusterNode;
+import com.dinvale.modelpool.launcher.Posix;
+import com.dinvale.modelpool.launcher.ProcessGroups;
 import com.dinvale.modelpool.launcher.ProcessStat;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +61,19 @@ public final class ResourceSampler {
                             node.hasRole(NodeRole.WORKER) ? node.role() : node.id(),
                             readCpuMillis(node.pid()),
                             Long::sum));
+            ProcessGroups groups = new ProcessGroups();
+            for (ClusterNode node : nodes.get()) {
+                if (node.hasRole(NodeRole.WORKER)) {
+                    // A child that has exited stays in its worker's total, however short its life was.
+                    long ticks = groups.sumCpuTicks(node.pid()) - groups.getOwnCpuTicks(node.pid());
+                    String counter = "children of " + node.pid();
+                    millis.merge(
+                            "model",
+                            MILLIS_PER_TICK
+                                    * takeIncrease(counter, Math.max(ticks, counters.getOrDefault(counter, 0L))),
+                            Long::sum);
+                }
+            }
             context.getHistory()
                     .addEvent(new CpuSampled(clock.convertScenarioTime(second), millis, measureContention()));
         }
@@ -78,7 +95,42 @@ public final class ResourceSampler {
         nodes.get().stream()
                 .filter(node -> node.hasRole(NodeRole.GATEWAY))
                 .forEach(node -> millis.put(node.id(), readLongestWaitMillis(node.pid(), "")));
+        measureBusyCpus(millis);
         return millis;
+    }
+
+    /** Adds, for each role, the mean time for which the CPUs that it may use were busy with any process. */
+    private void measureBusyCpus(Map<String, Long> millis) {
+        Map<Integer, Long> busyTicks = new HashMap<>();
+        try {
+            for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
+                if (line.matches("cpu\\d.*")) {
+                    String name = line.substring(0, line.indexOf(' '));
+                    long[] ticks = parseNumbers(line);
+                    busyTicks.put(
+                            Integer.valueOf(name.substring("cpu".length())),
+                            takeIncrease(name, Arrays.stream(ticks).limit(8).sum() - ticks[3] - ticks[4]));
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read /proc/stat: " + e, e);
+        }
+        Map<String, BitSet> cpusByRole = new HashMap<>();
+        if (generatesLoad) {
+            cpusByRole.put(
+                    "generator", Posix.getAffinity(ProcessHandle.current().pid()));
+        }
+        nodes.get()
+                .forEach(node -> cpusByRole
+                        .computeIfAbsent(node.role(), role -> new BitSet())
+                        .or(Posix.getAffinity(node.pid())));
+        cpusByRole.forEach((role, cpus) -> millis.put(
+                "busy:" + role,
+                Math.round(MILLIS_PER_TICK
+                        * cpus.stream()
+                                .mapToLong(cpu -> busyTicks.getOrDefault(cpu, 0L))
+                                .average()
+                                .orElse(0))));
     }
 
     private long readLongestWaitMillis(long pid, String threadPrefix) {
@@ -110,7 +162,11 @@ public final class ResourceSampler {
     }
 
     private static long[] readNumbers(String file) {
-        return Arrays.stream(readFirstLine(file).split(" "))
+        return parseNumbers(readFirstLine(file));
+    }
+
+    private static long[] parseNumbers(String line) {
+        return Arrays.stream(line.split(" "))
                 .filter(word -> !word.isEmpty() && Character.isDigit(word.charAt(0)))
                 .mapToLong(Long::parseLong)
                 .toArray();

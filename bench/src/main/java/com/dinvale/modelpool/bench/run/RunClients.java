@@ -30,9 +30,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** What one host's client services need to call a cluster: a key each under TLS, and a proxy each if the run has proxies. */
+/** What one host's client services need to call a cluster: a key each under TLS, and a proxy each in every zone if the run has proxies. */
 public final class RunClients implements AutoCloseable {
     private static final Duration KEY_TIMEOUT = Duration.ofMinutes(10);
+    private static final int MAX_NAMED_MODELS = 1000;
     private static final Pattern PROXY_COUNTER =
             Pattern.compile("(?m)^modelpool_proxy_(\\w+)_total(?:\\{.*})? (\\S+)$");
 
@@ -52,6 +53,7 @@ public final class RunClients implements AutoCloseable {
                 clusterDirectory,
                 header.protocol() == Protocol.PROXY
                         ? header.scenario().traffic().size()
+                                * context.getClientZones().getCount()
                         : 0,
                 proxyCpus);
     }
@@ -75,8 +77,11 @@ public final class RunClients implements AutoCloseable {
                 reply.set(admin.sendRequest(
                         "POST",
                         "/v1/keys",
-                        Json.MAPPER.writeValueAsString(
-                                Map.of("name", "bench-" + UUID.randomUUID(), "models", models))));
+                        Json.MAPPER.writeValueAsString(Map.of(
+                                "name",
+                                "bench-" + UUID.randomUUID(),
+                                "models",
+                                models.size() > MAX_NAMED_MODELS ? List.of("*") : models))));
                 return Objects.requireNonNull(reply.get()).status() < 500;
             } catch (OperationFailedException e) {
                 return false;
@@ -99,7 +104,7 @@ public final class RunClients implements AutoCloseable {
                 manifest.findAuthorityFile());
         List<Address> proxyAddresses =
                 proxies.getNodes().stream().map(ClusterNode::parseGrpcAddress).toList();
-        return new LoadTarget(gateways, clientKeys, proxyAddresses);
+        return new LoadTarget(gateways, clientKeys, proxyAddresses, context.getClientZones());
     }
 
     /** Reads each proxy's counters at the start and the end of the measured time, and records their increase. */
@@ -117,7 +122,7 @@ public final class RunClients implements AutoCloseable {
         }
     }
 
-    private static Map<String, Long> fetchCounters(ClusterNode proxy) {
+    static Map<String, Long> fetchCounters(ClusterNode proxy) {
         Map<String, Long> counts = new TreeMap<>();
         try (MetricsClient client = new MetricsClient(null)) {
             String metrics = client.fetchMetrics(proxy.parseHttpAddress())

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.HistoryWriter;
 import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.history.RunHeader;
+import com.dinvale.modelpool.bench.load.ClientZones;
 import com.dinvale.modelpool.bench.load.LoadGenerator;
 import com.dinvale.modelpool.bench.load.LoadTarget;
 import com.dinvale.modelpool.bench.scenario.Workload;
@@ -19,6 +20,7 @@ public final class RunContext implements AutoCloseable {
     private final RunHeader header;
     private final Workload workload;
     private final RunClock clock = new RunClock();
+    private final ClientZones clientZones;
     private final HistoryWriter history;
     private final PrintStream output;
     private final ExecutorService tasks = Executors.newThreadPerTaskExecutor(
@@ -34,6 +36,8 @@ public final class RunContext implements AutoCloseable {
         this.header = header;
         this.output = output;
         workload = header.createWorkload();
+        clientZones =
+                new ClientZones(header.external() ? 0 : header.scenario().pool().zones());
         history = new HistoryWriter(directory.resolve(HistoryWriter.FILE_NAME), header);
     }
 
@@ -43,6 +47,10 @@ public final class RunContext implements AutoCloseable {
 
     public Workload getWorkload() {
         return workload;
+    }
+
+    public ClientZones getClientZones() {
+        return clientZones;
     }
 
     public RunClock getClock() {

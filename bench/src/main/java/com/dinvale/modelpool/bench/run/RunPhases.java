@@ -29,7 +29,7 @@ public final class RunPhases {
                 pool.workers(),
                 pool.gateways(),
                 workload.listNodeIds(NodeRole.CONTROLLER).size(),
-                0,
+                pool.zones(),
                 pool.workerSlots(),
                 workload.computeWorkerMemoryBytes(),
                 pool.workerMaxModels(),

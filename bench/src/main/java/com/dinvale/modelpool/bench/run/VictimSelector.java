@@ -1,9 +1,11 @@
 package com.dinvale.modelpool.bench.run;
 
+import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.bench.check.StatusView;
 import com.dinvale.modelpool.bench.history.HistoryEvent.WorkerStatus;
 import com.dinvale.modelpool.bench.scenario.Action;
 import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
+import com.dinvale.modelpool.bench.scenario.ScenarioFile;
 import com.dinvale.modelpool.bench.scenario.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,7 +35,17 @@ public final class VictimSelector {
 
     /** Returns up to {@code fault.count()} nodes that no earlier fault still affects. */
     public List<String> selectVictims(ScenarioEvent.Fault fault, StatusView status) {
-        List<String> candidates = new ArrayList<>(workload.listNodeIds(fault.role()));
+        List<NodeRole> roles = fault.role() == null ? ScenarioFile.FAULT_ROLES : List.of(fault.role());
+        List<String> candidates = new ArrayList<>();
+        roles.forEach(role -> candidates.addAll(workload.listNodeIds(role)));
+        if (fault.zone() != null) {
+            String leader = status.sample().leader().isEmpty()
+                    ? Workload.formatNodeId(NodeRole.CONTROLLER, 0)
+                    : status.sample().leader();
+            String zone =
+                    fault.zone().equals(ScenarioEvent.Fault.LEADER_ZONE) ? workload.findZone(leader) : fault.zone();
+            candidates.removeIf(id -> !Objects.equals(zone, workload.findZone(id)));
+        }
         Collections.shuffle(candidates, random.split());
         if (fault.action() == Action.WITHHOLD_CPU) {
             // It can be combined with any fault.

@@ -7,6 +7,8 @@ public enum Action {
     KILL,
     PAUSE,
     PARTITION,
+    /** Some packets are dropped, so that the node may still do part of its work. */
+    DROP_PACKETS,
     /** SIGSTOP for a share of every period. */
     SLOW,
     /** SIGSTOP at random times and for random lengths. */
@@ -18,6 +20,8 @@ public enum Action {
     SET_QUOTA,
     ROLL_OUT,
     REVOKE_PREVIOUS,
+    /** Concurrent writers create, retrain and delete single models. */
+    CHURN_MODELS,
     /** Stands for a seeded series of kills, pauses and partitions. */
     RANDOM_FAULTS;
 

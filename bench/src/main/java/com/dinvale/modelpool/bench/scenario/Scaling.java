@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -47,7 +48,9 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                 gateways > 0 ? gateways : scale > 1 ? scaleUp(pool.gateways()) : pool.gateways(),
                 pool.workerSlots(),
                 pool.workerMemoryMib(),
-                pool.workerMaxModels());
+                pool.workerMaxModels(),
+                pool.zones(),
+                pool.maxCrossZoneRatio());
         Map<String, Expectation> expect = new LinkedHashMap<>();
         source.expect()
                 .forEach((name, goal) -> expect.put(
@@ -57,12 +60,16 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                                 goal.worstSecondP99Ms(),
                                 goal.minSuccessRatio(),
                                 goal.maxDeadlineRatio(),
+                                goal.coldP99Ms(),
+                                goal.minFairTenantSuccessRatio(),
+                                goal.eachModel(),
                                 goal.minGoodputRps().stream()
                                         .map(window -> new GoodputGoal(
                                                 window.fromS() + extensionS,
                                                 window.toS() + extensionS,
                                                 window.rps() * scale))
-                                        .toList())));
+                                        .toList(),
+                                goal.windows())));
         return new Scenario(
                 source.name(),
                 seed,
@@ -96,7 +103,9 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                 byCount ? group.reserveSlots() : scaleRate(group.reserveSlots()),
                 byCount ? group.minReplicas() : scaleUp(group.minReplicas()),
                 byCount || standby == null ? standby : Integer.valueOf(scaleUp(standby)),
-                group.prefetch());
+                group.prefetch(),
+                group.sizeP99Mib(),
+                group.loadMsPerMib());
     }
 
     private double scaleRate(double rate) {
@@ -115,7 +124,9 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                 traffic.zipf(),
                 traffic.reshuffleS(),
                 traffic.gatewayWeights(),
-                traffic.retry());
+                traffic.retry(),
+                traffic.sessions(),
+                traffic.tenants());
     }
 
     private List<ScenarioEvent> scaleEvents(List<ScenarioEvent> source, Pool pool) {
@@ -126,6 +137,15 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
             switch (event) {
                 case Change change ->
                     events.add(new Change(change.atS(), change.action(), change.model(), scaleRate(change.quotaRps())));
+                case ScenarioEvent.Churn churn ->
+                    events.add(new ScenarioEvent.Churn(
+                            churn.atS(),
+                            churn.untilS(),
+                            churn.model(),
+                            churn.writers(),
+                            scaleRate(churn.changesPerS()),
+                            churn.acknowledgedP99Ms()));
+                case Fault fault when fault.zone() != null -> events.add(copyWithCount(fault, Integer.MAX_VALUE));
                 case RandomFaults series -> drawFaults(series, pool, random, events);
                 case Fault fault
                 when fault.role() == NodeRole.WORKER && fault.action() != Action.WITHHOLD_CPU ->
@@ -133,7 +153,7 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                             .computeIfAbsent(fault.atS(), time -> new ArrayList<>())
                             .add(fault);
                 case Fault fault -> {
-                    int nodeCount = Workload.countNodes(pool, fault.role());
+                    int nodeCount = Workload.countNodes(pool, Objects.requireNonNull(fault.role()));
                     events.add(copyWithCount(
                             fault,
                             Math.clamp(
@@ -192,7 +212,9 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                 limit == null
                         ? null
                         : new ScenarioEvent.CpuLimit(
-                                limit.competition(), limit.cpus() * scale, limit.shareOfUse(), limit.minResultShare()));
+                                limit.competition(), limit.cpus() * scale, limit.shareOfUse(), limit.minResultShare()),
+                fault.zone(),
+                fault.packets());
     }
 
     private static void drawFaults(
@@ -224,6 +246,8 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                     1,
                     0,
                     0,
+                    null,
+                    null,
                     null,
                     null));
             atS += durationS + series.meanGapS() * (0.5 + random.nextDouble());

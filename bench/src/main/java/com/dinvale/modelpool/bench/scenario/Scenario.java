@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.bench.scenario;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +20,30 @@ public record Scenario(
         Map<String, Expectation> expect) {
     public static final int CONTROLLER_COUNT = 3;
 
-    public record Pool(int workers, int gateways, int workerSlots, double workerMemoryMib, int workerMaxModels) {}
+    /** The 99th percentile of the standard normal distribution. */
+    static final double NORMAL_P99 = 2.3263478740408408;
+
+    /**
+     * The shape of the cluster.
+     *
+     * @param zones 0 for none
+     * @param maxCrossZoneRatio a goal for the request bytes before the first fault
+     */
+    public record Pool(
+            int workers,
+            int gateways,
+            int workerSlots,
+            double workerMemoryMib,
+            int workerMaxModels,
+            int zones,
+            @Nullable Double maxCrossZoneRatio) {}
 
     /**
      * A model, or several with the same values.
      *
      * @param count 0 for a single model that has the group's name
+     * @param sizeP99Mib the 99th percentile of log-normal sizes, whose median is {@code sizeMib}; 0 if all are equal
+     * @param loadMsPerMib added to {@code loadMs}, whatever the size scale
      * @param prefetch null for the pool's default
      */
     public record ModelGroup(
@@ -39,7 +59,9 @@ public record Scenario(
             double reserveSlots,
             int minReplicas,
             @Nullable Integer standbyReplicas,
-            @Nullable Boolean prefetch) {
+            @Nullable Boolean prefetch,
+            double sizeP99Mib,
+            double loadMsPerMib) {
         public boolean hasCriticalPriority() {
             return priority.equals("critical");
         }
@@ -66,11 +88,11 @@ public record Scenario(
             double zipf,
             double reshuffleS,
             List<Double> gatewayWeights,
-            @Nullable Retry retry) {
+            @Nullable Retry retry,
+            @Nullable Sessions sessions,
+            @Nullable Tenants tenants) {
         /** Log-normal sizes are cut here, below gRPC's default message limit of 4 MiB. */
         public static final int MAX_LOG_NORMAL_BYTES = 4_000_000;
-
-        private static final double NORMAL_P99 = 2.3263478740408408;
 
         /** Returns the standard deviation of the sizes' logarithm. */
         public double computePayloadSigma() {
@@ -89,6 +111,22 @@ public record Scenario(
 
     public record RateStep(double fromS, double rps) {}
 
+    /**
+     * Requests come in sessions of log-normal length, each for one model.
+     *
+     * @param intervalMs the mean gap between the requests of a session
+     * @param coldShare the sessions that take a model that no earlier one used; the others take a recent session's
+     */
+    public record Sessions(double meanRequests, int minRequests, int maxRequests, double intervalMs, double coldShare) {
+        /** Returns the standard deviation of the lengths' logarithm, with which the limits are about the 1st and 99th percentile. */
+        public double computeSigma() {
+            return Math.log((double) maxRequests / minRequests) / (2 * NORMAL_P99);
+        }
+    }
+
+    /** Tenants by a Zipf law, and one further tenant that offers {@code heavyShare} of the requests. */
+    public record Tenants(int count, double zipf, double heavyShare) {}
+
     public record Retry(int maxAttempts, double timeoutMs, double backoffMs, boolean sameId) {}
 
     public record Expectation(
@@ -96,7 +134,21 @@ public record Scenario(
             @Nullable Double worstSecondP99Ms,
             @Nullable Double minSuccessRatio,
             @Nullable Double maxDeadlineRatio,
-            List<GoodputGoal> minGoodputRps) {}
+            @Nullable Double coldP99Ms,
+            @Nullable Double minFairTenantSuccessRatio,
+            @Nullable ModelGoal eachModel,
+            List<GoodputGoal> minGoodputRps,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<WindowGoal> windows) {}
+
+    /** {@code minShare} of the models with {@code minRequests} or more, and each popularity decile of the rest, reach {@code minSuccessRatio}. */
+    public record ModelGoal(double minSuccessRatio, int minRequests, double minShare) {}
+
+    /** Goals for the requests that were scheduled in a range of seconds. */
+    public record WindowGoal(
+            int fromS,
+            int toS,
+            @Nullable Double p99Ms,
+            @Nullable Double minSuccessRatio) {}
 
     public record GoodputGoal(int fromS, int toS, double rps) {}
 }

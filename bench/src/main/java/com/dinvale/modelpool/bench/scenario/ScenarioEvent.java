@@ -10,14 +10,17 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = ScenarioEvent.Fault.class, name = "fault"),
-    @JsonSubTypes.Type(value = ScenarioEvent.Change.class, name = "change")
+    @JsonSubTypes.Type(value = ScenarioEvent.Change.class, name = "change"),
+    @JsonSubTypes.Type(value = ScenarioEvent.Churn.class, name = "churn")
 })
 public sealed interface ScenarioEvent {
     double atS();
 
     /**
-     * A fault on nodes of one role.
+     * A fault on nodes of one role or zone.
      *
+     * @param role null for every node of {@code zone}
+     * @param zone a zone's name, or {@link #LEADER_ZONE}
      * @param count number of victims; in a scaled scenario it includes {@code fraction}
      * @param durationS null if the fault lasts for good
      * @param batches into how many consecutive batches a restart divides its nodes
@@ -26,7 +29,7 @@ public sealed interface ScenarioEvent {
     record Fault(
             double atS,
             Action action,
-            NodeRole role,
+            @Nullable NodeRole role,
             int count,
             double fraction,
             @Nullable String holding,
@@ -37,7 +40,41 @@ public sealed interface ScenarioEvent {
             double stoppedShare,
             double periodMs,
             @Nullable Stalls stalls,
-            @Nullable CpuLimit cpuLimit)
+            @Nullable CpuLimit cpuLimit,
+            @Nullable String zone,
+            @Nullable Packets packets)
+            implements ScenarioEvent {
+        public static final String LEADER_ZONE = "leader";
+    }
+
+    /**
+     * Which of its victims' packets a network fault drops.
+     *
+     * @param together whether the victims still reach each other
+     * @param peerRole null for packets from and to every node and client
+     */
+    record Packets(
+            boolean inbound,
+            boolean outbound,
+            boolean together,
+            @Nullable NodeRole peerRole,
+            double share,
+            int minBytes) {
+        public static final Packets ALL = new Packets(true, true, false, null, 1, 0);
+    }
+
+    /**
+     * Changes of single models of a group.
+     *
+     * @param acknowledgedP99Ms a goal for the time from a change's scheduled start to its acknowledgement
+     */
+    record Churn(
+            double atS,
+            double untilS,
+            String model,
+            int writers,
+            double changesPerS,
+            @Nullable Double acknowledgedP99Ms)
             implements ScenarioEvent {}
 
     /**

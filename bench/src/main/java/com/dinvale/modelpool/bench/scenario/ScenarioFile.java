@@ -10,6 +10,7 @@ import com.dinvale.modelpool.bench.scenario.Scenario.Pool;
 import com.dinvale.modelpool.bench.scenario.Scenario.RateStep;
 import com.dinvale.modelpool.bench.scenario.Scenario.Retry;
 import com.dinvale.modelpool.bench.scenario.Scenario.Traffic;
+import com.dinvale.modelpool.launcher.ClusterSpec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 
@@ -30,6 +32,8 @@ public final class ScenarioFile {
             "month-end",
             "month-end-production",
             "month-end-lean",
+            "month-end-zones",
+            "ledger-scale",
             "month-end-tight-cpu",
             "cpu-half-affinity",
             "cpu-quarter-affinity",
@@ -54,10 +58,10 @@ public final class ScenarioFile {
             "smoke");
     public static final List<NodeRole> FAULT_ROLES =
             List.of(NodeRole.WORKER, NodeRole.GATEWAY, NodeRole.CONTROLLER, NodeRole.STORE);
-    private static final int MAX_SECONDS = 86_400;
-    private static final double MAX_RATE = 1e9;
-    private static final int MAX_COUNT = 100_000;
-    private static final double MAX_MILLIS = 3_600_000;
+    static final int MAX_SECONDS = 86_400;
+    static final double MAX_RATE = 1e9;
+    static final int MAX_COUNT = 100_000;
+    static final double MAX_MILLIS = 3_600_000;
     private static final int MAX_PAYLOAD_BYTES = 64 << 20;
 
     private final Set<String> modelNames = new HashSet<>();
@@ -111,6 +115,7 @@ public final class ScenarioFile {
             }
             expectations.put(name, file.parseExpectation(expect.getChild(name)));
         }
+        Pool pool = parsePool(root.getChild("pool"));
         Field protocol = root.getChild("protocol");
         return new Scenario(
                 root.getChild("name").readString(),
@@ -118,30 +123,36 @@ public final class ScenarioFile {
                 file.durationS,
                 protocol.isAbsent() ? null : protocol.readChoice(List.of(Protocol.values()), Protocol::getLabel),
                 root.getChild("tls").readBoolean(false),
-                parsePool(root.getChild("pool")),
+                pool,
                 models,
                 root.getChild("traffic").getElements(1).stream()
                         .map(file::parseTraffic)
                         .toList(),
                 root.getChild("events").getElements(0).stream()
-                        .map(file::parseEvent)
+                        .map(new EventParser(file, file.durationS, pool.zones())::parseEvent)
                         .toList(),
                 expectations);
     }
 
     private static Pool parsePool(Field pool) {
-        pool.checkKeys("workers gateways worker_slots worker_memory_mib worker_max_models");
+        pool.checkKeys("workers gateways worker_slots worker_memory_mib worker_max_models zones max_cross_zone_ratio");
+        Field crossing = pool.getChild("max_cross_zone_ratio");
+        if (!crossing.isAbsent() && pool.getChild("zones").isAbsent()) {
+            throw crossing.createError("left out unless pool.zones is given");
+        }
         return new Pool(
                 pool.getChild("workers").readInteger(1, MAX_COUNT),
                 pool.getChild("gateways").readInteger(1, 1000),
                 pool.getChild("worker_slots").readInteger(1, 1024),
                 pool.getChild("worker_memory_mib").readNumber(0.001, 1e9),
-                pool.getChild("worker_max_models").readInteger(1, 1024));
+                pool.getChild("worker_max_models").readInteger(1, 1024),
+                pool.getChild("zones").readInteger(1, ClusterSpec.MAX_ZONES, 0),
+                crossing.findNumber(0, 1));
     }
 
     private ModelGroup parseModel(Field model) {
         model.checkKeys(
-                "name count scale_count priority size_mib compute_ms load_ms deadline_ms quota_rps reserve_slots min_replicas standby_replicas prefetch");
+                "name count scale_count priority size_mib compute_ms load_ms load_ms_per_mib deadline_ms quota_rps reserve_slots min_replicas standby_replicas prefetch");
         Field name = model.getChild("name");
         Field priority = model.getChild("priority");
         Field standby = model.getChild("standby_replicas");
@@ -149,6 +160,12 @@ public final class ScenarioFile {
         if (!name.readString().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
             throw name.createError("up to 100 letters, digits, dots, underscores and hyphens");
         }
+        Field size = model.getChild("size_mib");
+        boolean logNormal = size.node().isObject();
+        if (logNormal) {
+            size.checkKeys("median p99");
+        }
+        double medianMib = (logNormal ? size.getChild("median") : size).readNumber(0.001, 1e9);
         ModelGroup group = new ModelGroup(
                 name.readString(),
                 model.getChild("count").readInteger(1, MAX_COUNT, 0),
@@ -156,7 +173,7 @@ public final class ScenarioFile {
                 priority.isAbsent()
                         ? "standard"
                         : priority.readChoice(List.of("critical", "standard", "bulk"), label -> label),
-                model.getChild("size_mib").readNumber(0.001, 1e9),
+                medianMib,
                 model.getChild("compute_ms").readNumber(0, MAX_MILLIS),
                 model.getChild("load_ms").readInteger(0, (int) MAX_MILLIS),
                 model.getChild("deadline_ms").readNumber(1, MAX_MILLIS, 10_000),
@@ -166,7 +183,9 @@ public final class ScenarioFile {
                 standby.isAbsent() || standby.node().asString("").equalsIgnoreCase("auto")
                         ? null
                         : standby.readInteger(0, MAX_COUNT),
-                prefetch.isAbsent() ? null : prefetch.readBoolean(true));
+                prefetch.isAbsent() ? null : prefetch.readBoolean(true),
+                logNormal ? size.getChild("p99").readNumber(medianMib, 1e9) : 0,
+                model.getChild("load_ms_per_mib").readNumber(0, 1000, 0));
         Set<String> names = new HashSet<>(Workload.listMemberNames(group));
         names.add(group.name());
         if (!Collections.disjoint(modelNames, names)) {
@@ -176,7 +195,7 @@ public final class ScenarioFile {
         return group;
     }
 
-    private String readModelName(Field field) {
+    String readModelName(Field field) {
         if (!modelNames.contains(field.readString())) {
             throw field.createError("the name of a model or group of this scenario");
         }
@@ -184,7 +203,8 @@ public final class ScenarioFile {
     }
 
     private Traffic parseTraffic(Field traffic) {
-        traffic.checkKeys("model rate payload_bytes burst_size zipf reshuffle_s gateway_weights retry");
+        traffic.checkKeys(
+                "model rate payload_bytes burst_size zipf reshuffle_s gateway_weights retry sessions tenants");
         List<RateStep> steps = new ArrayList<>();
         for (Field step : traffic.getChild("rate").getElements(1)) {
             List<Field> values = readTuple(step, 2, "[from_second, requests_per_second]");
@@ -224,7 +244,41 @@ public final class ScenarioFile {
                 traffic.getChild("zipf").readNumber(0, 100, 0),
                 traffic.getChild("reshuffle_s").readNumber(0.001, MAX_SECONDS, 0),
                 weights,
-                retry.isAbsent() ? null : parseRetry(retry));
+                retry.isAbsent() ? null : parseRetry(retry),
+                parseSessions(traffic),
+                parseTenants(traffic.getChild("tenants")));
+    }
+
+    private static Scenario.@Nullable Sessions parseSessions(Field traffic) {
+        Field sessions = traffic.getChild("sessions");
+        if (sessions.isAbsent()) {
+            return null;
+        }
+        for (String key : List.of("burst_size", "zipf", "reshuffle_s")) {
+            if (!traffic.getChild(key).isAbsent()) {
+                throw traffic.getChild(key).createError("left out when sessions is given");
+            }
+        }
+        sessions.checkKeys("mean_requests min_requests max_requests interval_ms cold_share");
+        int minRequests = sessions.getChild("min_requests").readInteger(1, MAX_COUNT);
+        int maxRequests = sessions.getChild("max_requests").readInteger(minRequests, MAX_COUNT);
+        return new Scenario.Sessions(
+                sessions.getChild("mean_requests").readNumber(minRequests, maxRequests),
+                minRequests,
+                maxRequests,
+                sessions.getChild("interval_ms").readNumber(0, MAX_MILLIS),
+                sessions.getChild("cold_share").readNumber(0, 1));
+    }
+
+    private static Scenario.@Nullable Tenants parseTenants(Field tenants) {
+        if (tenants.isAbsent()) {
+            return null;
+        }
+        tenants.checkKeys("count zipf heavy_share");
+        return new Scenario.Tenants(
+                tenants.getChild("count").readInteger(1, MAX_COUNT),
+                tenants.getChild("zipf").readNumber(0, 100, 0),
+                tenants.getChild("heavy_share").readNumber(0, 1, 0));
     }
 
     private static Retry parseRetry(Field retry) {
@@ -236,95 +290,9 @@ public final class ScenarioFile {
                 retry.getChild("same_id").readBoolean(true));
     }
 
-    private ScenarioEvent parseEvent(Field event) {
-        Action action = event.getChild("action").readChoice(List.of(Action.values()), Action::getLabel);
-        double atS = event.getChild("at_s").readNumber(0, durationS);
-        event.checkKeys("at_s action "
-                + switch (action) {
-                    case KILL -> "role count fraction holding leader duration_s wipe_disk";
-                    case PAUSE, PARTITION -> "role count fraction holding leader duration_s";
-                    case SLOW -> "role count fraction holding leader duration_s stopped_share period_ms";
-                    case STALL -> "role count fraction holding leader duration_s stopped_share min_ms max_ms together";
-                    case WITHHOLD_CPU -> "role count fraction duration_s by cpus share_of_use min_result_share";
-                    case RESTART -> "role count fraction holding leader wipe_disk batches";
-                    case SET_QUOTA -> "model quota_rps";
-                    case ROLL_OUT, REVOKE_PREVIOUS -> "model";
-                    case RANDOM_FAULTS -> "until_s mean_gap_s max_duration_s fraction roles";
-                });
-        return switch (action) {
-            case KILL, PAUSE, PARTITION, SLOW, STALL, WITHHOLD_CPU, RESTART -> parseFault(event, atS, action);
-            case SET_QUOTA, ROLL_OUT, REVOKE_PREVIOUS ->
-                new ScenarioEvent.Change(
-                        atS,
-                        action,
-                        readModelName(event.getChild("model")),
-                        action == Action.SET_QUOTA ? event.getChild("quota_rps").readNumber(0, MAX_RATE) : 0);
-            case RANDOM_FAULTS ->
-                new ScenarioEvent.RandomFaults(
-                        atS,
-                        event.getChild("until_s").readNumber(atS, durationS, durationS),
-                        event.getChild("mean_gap_s").readNumber(1, MAX_SECONDS),
-                        event.getChild("max_duration_s").readNumber(1, MAX_SECONDS, 10),
-                        event.getChild("fraction").readNumber(0, 1, 0.1),
-                        event.getChild("roles").isAbsent()
-                                ? FAULT_ROLES
-                                : event.getChild("roles").getElements(1).stream()
-                                        .map(role -> role.readChoice(FAULT_ROLES, NodeRole::getLabel))
-                                        .toList());
-        };
-    }
-
-    private ScenarioEvent parseFault(Field event, double atS, Action action) {
-        Field count = event.getChild("count");
-        Field fraction = event.getChild("fraction");
-        Field holding = event.getChild("holding");
-        if (!count.isAbsent() && !fraction.isAbsent()) {
-            throw fraction.createError("left out when count is given");
-        }
-        return new ScenarioEvent.Fault(
-                atS,
-                action,
-                event.getChild("role").readChoice(FAULT_ROLES, NodeRole::getLabel),
-                count.readInteger(1, MAX_COUNT, fraction.isAbsent() ? 1 : 0),
-                fraction.readNumber(0, 1, 0),
-                holding.isAbsent() ? null : readModelName(holding),
-                event.getChild("leader").readBoolean(false),
-                event.getChild("duration_s").findNumber(0, MAX_SECONDS),
-                event.getChild("wipe_disk").readBoolean(false),
-                event.getChild("batches").readInteger(1, MAX_COUNT, MAX_COUNT),
-                action == Action.SLOW || action == Action.STALL
-                        ? event.getChild("stopped_share").readNumber(0, 1)
-                        : 0,
-                action == Action.SLOW ? event.getChild("period_ms").readNumber(1, MAX_MILLIS) : 0,
-                action == Action.STALL ? parseStalls(event) : null,
-                action == Action.WITHHOLD_CPU ? parseCpuLimit(event) : null);
-    }
-
-    private static ScenarioEvent.Stalls parseStalls(Field event) {
-        double minMs = event.getChild("min_ms").readNumber(1, MAX_MILLIS);
-        return new ScenarioEvent.Stalls(
-                minMs,
-                event.getChild("max_ms").readNumber(minMs, MAX_MILLIS),
-                event.getChild("together").readBoolean(false));
-    }
-
-    private static ScenarioEvent.CpuLimit parseCpuLimit(Field event) {
-        Field cpus = event.getChild("cpus");
-        Field share = event.getChild("share_of_use");
-        if (cpus.isAbsent() == share.isAbsent()) {
-            throw share.createError("given if, and only if, cpus is left out");
-        }
-        return new ScenarioEvent.CpuLimit(
-                event.getChild("by")
-                        .readChoice(List.of("affinity", "competition"), label -> label)
-                        .equals("competition"),
-                cpus.readNumber(0.01, 4096, 0),
-                share.readNumber(0.01, 100, 0),
-                event.getChild("min_result_share").readNumber(0, 1, 0));
-    }
-
     private Expectation parseExpectation(Field expectation) {
-        expectation.checkKeys("p99_ms worst_second_p99_ms min_success_ratio max_deadline_ratio min_goodput_rps");
+        expectation.checkKeys(
+                "p99_ms worst_second_p99_ms min_success_ratio max_deadline_ratio min_goodput_rps cold_p99_ms min_fair_tenant_success_ratio each_model windows");
         List<GoodputGoal> goals = new ArrayList<>();
         for (Field goal : expectation.getChild("min_goodput_rps").getElements(0)) {
             List<Field> values = readTuple(goal, 3, "[from_second, to_second, mean rate]");
@@ -339,7 +307,34 @@ public final class ScenarioFile {
                 expectation.getChild("worst_second_p99_ms").findNumber(0, MAX_MILLIS),
                 expectation.getChild("min_success_ratio").findNumber(0, 1),
                 expectation.getChild("max_deadline_ratio").findNumber(0, 1),
-                goals);
+                expectation.getChild("cold_p99_ms").findNumber(0, MAX_MILLIS),
+                expectation.getChild("min_fair_tenant_success_ratio").findNumber(0, 1),
+                parseModelGoal(expectation.getChild("each_model")),
+                goals,
+                expectation.getChild("windows").getElements(0).stream()
+                        .map(this::parseWindow)
+                        .toList());
+    }
+
+    private static Scenario.@Nullable ModelGoal parseModelGoal(Field goal) {
+        if (goal.isAbsent()) {
+            return null;
+        }
+        goal.checkKeys("min_success_ratio min_requests min_share");
+        return new Scenario.ModelGoal(
+                goal.getChild("min_success_ratio").readNumber(0, 1),
+                goal.getChild("min_requests").readInteger(1, Integer.MAX_VALUE, 100),
+                goal.getChild("min_share").readNumber(0, 1, 1));
+    }
+
+    private Scenario.WindowGoal parseWindow(Field window) {
+        window.checkKeys("from_s to_s p99_ms min_success_ratio");
+        int fromS = window.getChild("from_s").readInteger(0, (int) durationS - 1);
+        return new Scenario.WindowGoal(
+                fromS,
+                window.getChild("to_s").readInteger(fromS + 1, (int) durationS),
+                window.getChild("p99_ms").findNumber(0, MAX_MILLIS),
+                window.getChild("min_success_ratio").findNumber(0, 1));
     }
 
     private static List<Field> readTuple(Field tuple, int size, String form) {

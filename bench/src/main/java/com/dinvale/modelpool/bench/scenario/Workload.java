@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.bench.scenario.Scenario.ModelGroup;
 import com.dinvale.modelpool.bench.scenario.Scenario.Pool;
+import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.launcher.SyntheticArtifact;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A scaled scenario with its groups expanded into models, each with an index and its artifacts. */
 public final class Workload {
@@ -21,23 +24,27 @@ public final class Workload {
     private final List<Model> models = new ArrayList<>();
     private final Map<String, List<Model>> modelsByName = new HashMap<>();
     private final int[] generationCounts;
+    private final ChurnPlan churn;
 
-    public record Model(int index, String name, ModelGroup group) {}
+    /** A model, with its size before the size scale. */
+    public record Model(int index, String name, ModelGroup group, double sizeMib) {}
 
     public Workload(Scenario scenario, double sizeScale, String compute) {
         this.scenario = scenario;
         this.sizeScale = sizeScale;
         this.compute = compute;
+        SplittableRandom random = new SplittableRandom(~scenario.seed());
         for (ModelGroup group : scenario.models()) {
             int firstIndex = models.size();
             for (String name : listMemberNames(group)) {
-                models.add(new Model(models.size(), name, group));
+                models.add(new Model(models.size(), name, group, drawSizeMib(group, scenario.pool(), random)));
                 modelsByName.put(name, List.of(models.getLast()));
             }
             modelsByName.put(group.name(), List.copyOf(models.subList(firstIndex, models.size())));
         }
         generationCounts = new int[models.size()];
-        Arrays.fill(generationCounts, 1);
+        churn = new ChurnPlan(scenario, this::selectModels);
+        Arrays.setAll(generationCounts, index -> churn.findKind(models.get(index)) == ChurnPlan.Kind.RETRAIN ? 2 : 1);
         for (ScenarioEvent event : scenario.events()) {
             if (event instanceof ScenarioEvent.Change change) {
                 selectModels(change.model())
@@ -49,6 +56,18 @@ public final class Workload {
         }
         scenario.traffic().forEach(traffic -> selectModels(traffic.model()));
         scenario.expect().keySet().forEach(this::selectModels);
+    }
+
+    /** Log-normal sizes are cut at half of a worker's memory. */
+    private static double drawSizeMib(ModelGroup group, Pool pool, SplittableRandom random) {
+        return group.sizeP99Mib() == 0
+                ? group.sizeMib()
+                : Math.min(
+                        pool.workerMemoryMib() / 2,
+                        group.sizeMib()
+                                * Math.pow(
+                                        group.sizeP99Mib() / group.sizeMib(),
+                                        random.nextGaussian() / Scenario.NORMAL_P99));
     }
 
     static List<String> listMemberNames(ModelGroup group) {
@@ -79,6 +98,22 @@ public final class Workload {
         return IntStream.range(0, countNodes(scenario.pool(), role))
                 .mapToObj(index -> formatNodeId(role, index))
                 .toList();
+    }
+
+    /** Returns the zone of the node {@code id}, or null if it has none. The one store has none. */
+    public @Nullable String findZone(String id) {
+        int zones = scenario.pool().zones();
+        return zones == 0 || parseRole(id) == NodeRole.STORE
+                ? null
+                : ClusterSpec.formatZone(Integer.parseInt(id.substring(id.lastIndexOf('-') + 1)) % zones);
+    }
+
+    public static NodeRole parseRole(String nodeId) {
+        return NodeRole.valueOf(nodeId.substring(0, nodeId.lastIndexOf('-')).toUpperCase(Locale.ROOT));
+    }
+
+    public ChurnPlan getChurn() {
+        return churn;
     }
 
     public boolean withholdsCpu() {
@@ -119,14 +154,14 @@ public final class Workload {
     public SyntheticArtifact createArtifact(Model model, int generation) {
         return new SyntheticArtifact(
                 model.group().computeMs(),
-                model.group().loadMs(),
+                model.group().loadMs() + Math.round(model.group().loadMsPerMib() * model.sizeMib()),
                 compute,
                 model.name() + "." + generation,
                 computeMemoryBytes(model));
     }
 
     public long computeMemoryBytes(Model model) {
-        return scaleSize(model.group().sizeMib());
+        return scaleSize(model.sizeMib());
     }
 
     public long computeWorkerMemoryBytes() {

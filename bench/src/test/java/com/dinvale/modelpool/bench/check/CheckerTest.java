@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.bench.history.Attempt;
+import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ClockCompared;
 import com.dinvale.modelpool.bench.history.HistoryEvent.DigestSeen;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ModelPolicy;
@@ -14,6 +15,7 @@ import com.dinvale.modelpool.bench.history.HistoryEvent.PoolRead;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ReplicaStatus;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import com.dinvale.modelpool.bench.scenario.Action;
+import com.dinvale.modelpool.bench.scenario.ChurnPlan;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -283,5 +285,22 @@ class CheckerTest {
         history.addRequests(INVOICES, 200, 0, 12, 0.1, ReplyCode.RESULT);
         history.addRequests(INVOICES, 20, 12, 13, 0.001, ReplyCode.NO_CAPACITY);
         assertViolated("P7");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 11, ''", "6, 11, P4", "4, 4.5, P1"})
+    void deletionOfAModelIsDurableAndExcusesOnlyLaterRequests(double readS, double requestS, String violated) {
+        long micros = HistoryBuilder.convertTime(5);
+        history.addEvent(new HistoryEvent.ModelChanged(
+                micros,
+                micros,
+                micros + 1000,
+                ChurnPlan.Kind.DELETE,
+                new HistoryEvent.ModelPolicy(INVOICES, 60, List.of())));
+        history.addEvent(new HistoryEvent.ModelsRead(
+                HistoryBuilder.convertTime(readS),
+                List.of(new HistoryEvent.ModelPolicy(INVOICES, 60, List.of("invoice")))));
+        history.addRequests(INVOICES, 1, requestS, requestS, 0.001, ReplyCode.INVALID);
+        assertViolated(violated);
     }
 }

@@ -57,7 +57,16 @@ public final class HistoryBuilder {
                 smoke.events(),
                 Map.of(
                         "receipt-triage",
-                        new Scenario.Expectation(40.0, null, null, null, List.of(new Scenario.GoodputGoal(0, 2, 50)))));
+                        new Scenario.Expectation(
+                                40.0,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                List.of(new Scenario.GoodputGoal(0, 2, 50)),
+                                List.of())));
         file = directory.resolve(HistoryWriter.FILE_NAME);
         writer = new HistoryWriter(
                 file,

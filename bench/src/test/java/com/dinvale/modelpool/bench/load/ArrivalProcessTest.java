@@ -23,6 +23,8 @@ class ArrivalProcessTest {
                 0,
                 0,
                 List.of(1.0),
+                null,
+                null,
                 null);
         ArrivalProcess process = new ArrivalProcess(traffic, 1, clock, 7, 0);
         List<Long> arrivals = new ArrayList<>();

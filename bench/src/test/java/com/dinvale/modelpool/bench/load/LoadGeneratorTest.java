@@ -38,8 +38,8 @@ class LoadGeneratorTest {
             1,
             null,
             false,
-            new Scenario.Pool(1, 1, 1, 1, 1),
-            List.of(new Scenario.ModelGroup("m", 0, false, "standard", 1, 1, 1, 60_000, 100, 0, 0, null, null)),
+            new Scenario.Pool(1, 1, 1, 1, 1, 0, null),
+            List.of(new Scenario.ModelGroup("m", 0, false, "standard", 1, 1, 1, 60_000, 100, 0, 0, null, null, 0, 0)),
             List.of(new Scenario.Traffic(
                     "m",
                     List.of(new Scenario.RateStep(0, 30)),
@@ -49,7 +49,9 @@ class LoadGeneratorTest {
                     0,
                     0,
                     List.of(1.0),
-                    new Scenario.Retry(2, 0, 0, true))),
+                    new Scenario.Retry(2, 0, 0, true),
+                    null,
+                    new Scenario.Tenants(5, 1, 0.5))),
             List.of(),
             Map.of());
     private static final RunHeader HEADER =
@@ -81,7 +83,7 @@ class LoadGeneratorTest {
                 LoadGenerator load = new LoadGenerator(
                         HEADER.createWorkload(),
                         Protocol.REST,
-                        new LoadTarget(gateways, List.of(), List.of()),
+                        new LoadTarget(gateways, List.of(), List.of(), new ClientZones(0)),
                         clock,
                         writer,
                         0,
@@ -93,7 +95,10 @@ class LoadGeneratorTest {
         }
         History history = new History(List.of(file));
         List<ReplyCode> codes = new ArrayList<>();
-        history.forEachAttempt(attempt -> codes.add(attempt.code));
+        history.forEachAttempt(attempt -> {
+            codes.add(attempt.code);
+            assertThat(attempt.tenant).isBetween(1, 6);
+        });
         long requestCount =
                 history.selectEvents(HistoryEvent.StreamEnded.class).getFirst().requestCount();
         assertThat(codes).containsOnly(expectedCode).hasSize((int) requestCount * attemptsPerRequest);
@@ -105,6 +110,8 @@ class LoadGeneratorTest {
                     .readTree(exchange.getRequestBody().readAllBytes())
                     .at("/inputs/0/data/0")
                     .asString();
+            assertThat(exchange.getRequestHeaders().getFirst("modelpool-tenant"))
+                    .matches("tenant-[1-6]");
             if (behaviour.startsWith("answer")) {
                 Workload workload = HEADER.createWorkload();
                 String hashed = workload.createArtifact(workload.getModels().getFirst(), 0)

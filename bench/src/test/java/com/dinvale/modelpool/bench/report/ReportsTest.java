@@ -7,15 +7,19 @@ import static org.assertj.core.api.Assertions.within;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.bench.check.HistoryBuilder;
 import com.dinvale.modelpool.bench.history.History;
+import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.HistoryEvent.StatusSampled;
 import com.dinvale.modelpool.bench.history.HistoryWriter;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import com.dinvale.modelpool.bench.scenario.Action;
+import com.dinvale.modelpool.bench.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,7 +71,7 @@ class ReportsTest {
                 .singleElement()
                 .usingRecursiveComparison()
                 .withEqualsForType((actual, expected) -> Math.abs(actual - expected) < 0.05, Double.class)
-                .isEqualTo(new Report.Surge("invoice-classifier", 2, 60, 4, 40 + 45 + 7 + 6, 0.75, 31, 50));
+                .isEqualTo(new Report.Surge("invoice-classifier", 2, 60, 2.5, 40 + 45 + 7 + 6, 0.75, 31, 50));
     }
 
     @ParameterizedTest
@@ -137,5 +141,47 @@ class ReportsTest {
         assertThatThrownBy(() -> new History(List.of(file))).hasMessageContaining("format version 2");
         Files.writeString(file, "{}");
         assertThatThrownBy(() -> new History(List.of(file))).hasMessageContaining("not a modelpool history");
+    }
+
+    @Test
+    void tenantBeyondItsFairShareDoesNotCount() {
+        TenantStatistics tenants = new TenantStatistics(1);
+        // A bound of 5,000 leaves 2,990 to tenant 1.
+        IntStream.range(0, 9000).forEach(_ -> tenants.addRequest(0, 1, false));
+        IntStream.range(0, 2000).forEach(index -> tenants.addRequest(0, 2, index >= 20));
+        IntStream.range(3, 13).forEach(tenant -> tenants.addRequest(0, tenant, true));
+        assertThat(tenants.computeWorstFairRatio(_ -> 5000)).isEqualTo(0.99);
+        assertThat(tenants.computeWorstFairRatio(_ -> 20_000)).isZero();
+        assertThat(tenants.computeWorstFairRatio(_ -> 1000)).isEqualTo(1);
+    }
+
+    @Test
+    void failuresOfARareModelShowBesideABusyOne() {
+        HistoryBuilder builder = new HistoryBuilder(directory, "test");
+        builder.addRequests(2, 1000, -1, 20, 0.02, ReplyCode.RESULT);
+        builder.addRequests(3, 1, 1, 1, 1.5, ReplyCode.RESULT);
+        builder.addRequests(3, 3, 2, 3, 0.001, ReplyCode.MODEL_LOADING);
+        History history = builder.finishHistory();
+        ModelStatistics models = new ModelStatistics(history);
+        history.forEachAttempt(models::addAttempt);
+        assertThat(models.computePassingShare("small", new Scenario.ModelGoal(0.99, 100, 1)))
+                .isEqualTo(1);
+        assertThat(models.computeWorstDecileRatio("small", new Scenario.ModelGoal(0.99, 100, 1)))
+                .isEqualTo(0.25);
+        assertThat(models.computePassingShare("small", new Scenario.ModelGoal(0.99, 1, 1)))
+                .isEqualTo(0.5);
+        assertThat(models.computeColdP99Ms("small")).isCloseTo(1500, within(2.0));
+    }
+
+    @Test
+    void saturatedCpusAreReportedAsALimit() {
+        HistoryBuilder history = new HistoryBuilder(directory, "test");
+        IntStream.rangeClosed(4, 6)
+                .forEach(second -> history.addEvent(new HistoryEvent.CpuSampled(
+                        HistoryBuilder.convertTime(second),
+                        Map.of(),
+                        Map.of("busy:worker", 990L, "busy:gateway", 500L))));
+        assertThat(Reports.createReport(history.finishHistory()).limits())
+                .containsExactly("the host: the CPUs of role worker were saturated in 3 of 30 seconds, first at 3 s");
     }
 }

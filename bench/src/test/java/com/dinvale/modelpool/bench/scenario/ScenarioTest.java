@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.bench.check.StatusView;
+import com.dinvale.modelpool.bench.history.HistoryEvent;
+import com.dinvale.modelpool.bench.run.LocalRun;
+import com.dinvale.modelpool.bench.run.VictimSelector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +94,38 @@ class ScenarioTest {
     }
 
     @Test
+    void everyBuiltInScenarioMakesAValidPool() {
+        ScenarioFile.BUILT_IN_NAMES.forEach(
+                name -> LocalRun.checkScenario(scaleScenario(name, 0.25, 1), Protocol.GRPC, true));
+        assertThatThrownBy(() ->
+                        LocalRun.checkScenario(readText(MINIMAL.replace("Bulk", "critical")), Protocol.GRPC, true))
+                .hasMessageContaining("no valid pool")
+                .hasMessageContaining("reserve");
+    }
+
+    @Test
+    void sizesFollowTheirDistributionAndSetTheLoadTime() {
+        Workload workload = new Workload(scaleScenario("ledger-scale", 0.25, 1), 1.0 / 256, "wait");
+        List<Workload.Model> models = workload.selectModels("customer").stream()
+                .sorted(Comparator.comparingDouble(Workload.Model::sizeMib))
+                .toList();
+        Workload.Model large = models.get(models.size() * 99 / 100);
+        assertThat(models.get(models.size() / 2).sizeMib()).isBetween(19.0, 21.0);
+        assertThat(large.sizeMib()).isBetween(430.0, 570.0);
+        assertThat(workload.createArtifact(large, 0).loadMillis()).isEqualTo(50 + Math.round(2 * large.sizeMib()));
+    }
+
+    @Test
+    void faultOnTheLeadersZoneTakesEveryNodeOfItButTheStore() {
+        Scenario scenario = scaleScenario("month-end-zones", 0.015, 1);
+        StatusView status = new StatusView(
+                new HistoryEvent.StatusSampled(0, 0, 1, "controller-1", true, 0, 0, List.of(), List.of()), Map.of());
+        assertThat(new VictimSelector(new Workload(scenario, 1, "wait"))
+                        .selectVictims(listFaults(scenario).getLast(), status))
+                .containsExactlyInAnyOrder("controller-1", "gateway-1", "worker-1", "worker-4");
+    }
+
+    @Test
     void byteOrderMarkAndCarriageReturnsChangeNothing() throws IOException {
         assertThat(readText("\ufeff" + MINIMAL.replace("\n", "\r\n"))).isEqualTo(readText(MINIMAL));
     }
@@ -102,6 +140,10 @@ class ScenarioTest {
                 "[[0, 5]]|[[3, 5], [2, 1]]|traffic[0].rate[1][0] is 2",
                 "[[0, 5]]|[[0, 5]], \"payload_bytes\": {\"median\": 9, \"p99\": 8}|traffic[0].payload_bytes.p99 is 8; it must be an integer from 9",
                 "kill|slow|events[0].stopped_share is missing",
+                "kill|stall|events[0].stopped_share is missing",
+                "kill|withhold_cpu|events[0].share_of_use is missing",
+                "\"role\": \"worker\"|\"zone\": \"zone-0\"|events[0].zone is \"zone-0\"; it must be left out unless pool.zones",
+                "[[0, 5]]|[[0, 5]], \"tenants\": {\"count\": 0}|traffic[0].tenants.count is 0",
                 "kill|melt|events[0].action is \"melt\"; it must be one of kill",
                 "\"at_s\": 1|\"at_s\": 9|events[0].at_s is 9",
                 "\"t\",|\"t\"|is not valid JSON at line"

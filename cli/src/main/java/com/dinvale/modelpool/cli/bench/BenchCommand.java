@@ -7,12 +7,16 @@ import com.dinvale.modelpool.bench.load.Gateways;
 import com.dinvale.modelpool.bench.run.BenchSettings;
 import com.dinvale.modelpool.bench.run.LocalRun;
 import com.dinvale.modelpool.bench.scenario.Protocol;
+import com.dinvale.modelpool.bench.scenario.Scaling;
 import com.dinvale.modelpool.bench.scenario.Scenario;
 import com.dinvale.modelpool.bench.scenario.ScenarioFile;
+import com.dinvale.modelpool.bench.scenario.Workload;
 import com.dinvale.modelpool.launcher.Installation;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +85,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Nullable
     Path keyFile;
 
+    @Option(names = "--dry-run", description = "Check the scenario and the options, and start nothing.")
+    boolean dryRun;
+
     @Override
     public Integer call() {
         Scenario scenario = ScenarioFile.readScenario(scenarioName);
@@ -92,6 +99,28 @@ public final class BenchCommand implements Callable<Integer> {
                 pinCpus,
                 gatewayCpuCount,
                 findExternalServers(scenario, settings));
+        if (dryRun) {
+            Scenario scaled = new Scaling(
+                            settings.scale(),
+                            Objects.requireNonNullElse(settings.seed(), scenario.seed()),
+                            settings.extensionS(),
+                            endpoints.size())
+                    .applyTo(scenario);
+            Workload workload = LocalRun.checkScenario(scaled, settings.selectProtocol(scenario), endpoints.isEmpty());
+            System.out.printf(
+                    Locale.ROOT,
+                    "%s is valid: %d workers, %d gateways, %d models, up to %.0f requests/s, %d events in %.0f s%n",
+                    scaled.name(),
+                    scaled.pool().workers(),
+                    scaled.pool().gateways(),
+                    workload.getModels().size(),
+                    scaled.traffic().stream()
+                            .mapToDouble(Scenario.Traffic::computePeakRate)
+                            .sum(),
+                    scaled.events().size(),
+                    scaled.durationS());
+            return 0;
+        }
         LocalRun run =
                 new LocalRun(scenario, settings, localOptions, options.chooseOutput(scenario.name()), System.out);
         return run.runScenario().passed() ? 0 : 1;
