@@ -273,7 +273,13 @@ public final class WorkerConnection<P> {
         ReadyReplica(ModelRoute<P> route, ReplicaStatus status, Replica.Slots slots) {
             this.route = route;
             ReplicaHealth health = new ReplicaHealth(route.model, route.recordReadyReplica(status), this);
-            replica = new Replica(route.model, workerId, RolloutRecords.getVersion(status), slots, health);
+            replica = new Replica(
+                    route.model,
+                    workerId,
+                    Objects.requireNonNull(table).getZone(),
+                    RolloutRecords.getVersion(status),
+                    slots,
+                    health);
         }
 
         @Override

@@ -22,13 +22,18 @@ import org.jspecify.annotations.Nullable;
  * the highest ranks of every home are usually idle. It overflows into those, ordered by how rarely they have refused it,
  * then into shared slots, and last into slow replicas. A gateway's subset thus follows its demand, and nothing is leased.
  * When a slot is known to become free sooner than further tries would take, the attempt queues there instead.
+ *
+ * <p>A slot's home is a gateway of its zone, if that has any. Attempts thus leave the zone only as overflow.
  */
 final class HomeSubsetStrategy implements DispatchStrategy {
-    /** A tier plus a refusal rate orders the idle slots. Exclusive slots of other homes have tiers from 0 to 1. */
+    /** A tier plus a refusal rate orders the idle slots. Exclusive slots of other homes have tiers from 0 to 1.5. */
     private static final double HOME_TIER = -2;
 
-    private static final double SHARED_TIER = 2;
-    private static final double SLOW_TIER = 4;
+    /** A slot in the gateway's zone goes before one outside of it, unless its refusal rate is higher by this. */
+    private static final double REMOTE_PENALTY = 0.5;
+
+    private static final double SHARED_TIER = 3;
+    private static final double SLOW_TIER = 5;
 
     private final ModelContext model;
     private final RoutingContext gateway;
@@ -64,13 +69,21 @@ final class HomeSubsetStrategy implements DispatchStrategy {
         // Many gateways that overflowed in one order would collide, so each prefers its own sample of the other homes.
         double foreignTier = gateway.getSurplusGatewayShare()
                 * new SplittableRandom((long) replica.workerId.hashCode() << 32 | gatewayIndex).nextDouble();
+        RoutingContext.GatewayGroup homes = gateway.findGroup(replica.zone);
+        double penalty = gateway.isRemote(replica.zone) ? REMOTE_PENALTY : 0;
         List<Slot> slots = new ArrayList<>(replica.getSlotCount());
         for (int index = 0; index < replica.getSlotCount(); index++) {
-            boolean home = (int) (hashes.nextDouble() * gateway.getGatewayCount()) == gatewayIndex;
+            boolean home = (int) (hashes.nextDouble() * homes.size()) == homes.ownIndex();
             double rank = hashes.nextDouble();
-            double tier = index >= replica.slots.exclusiveCount() ? SHARED_TIER : home ? HOME_TIER : foreignTier;
+            double tier = index >= replica.slots.exclusiveCount()
+                    ? SHARED_TIER + penalty
+                    : home ? HOME_TIER : foreignTier + penalty;
             slots.add(new Slot(
-                    nextSlotId++, replica, index, replica.health.isSlow() ? SLOW_TIER : tier, home ? rank : 1 - rank));
+                    nextSlotId++,
+                    replica,
+                    index,
+                    replica.health.isSlow() ? SLOW_TIER : tier,
+                    home ? rank + penalty : 1 - rank));
             insertSlot(slots.getLast(), nowNanos, nowNanos);
         }
         slotsByReplica.put(replica, slots);

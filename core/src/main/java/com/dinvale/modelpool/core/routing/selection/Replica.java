@@ -15,6 +15,9 @@ public final class Replica {
 
     public final ModelContext model;
     public final String workerId;
+    /** The worker's; empty if it has none. */
+    final String zone;
+
     public final ReplicaVersion version;
     public final String digest;
     public final Slots slots;
@@ -26,9 +29,16 @@ public final class Replica {
     private int inFlightCount;
     private long backoffEndNanos;
 
-    public Replica(ModelContext model, String workerId, ReplicaVersion version, Slots slots, ReplicaHealth health) {
+    public Replica(
+            ModelContext model,
+            String workerId,
+            String zone,
+            ReplicaVersion version,
+            Slots slots,
+            ReplicaHealth health) {
         this.model = model;
         this.workerId = workerId;
+        this.zone = zone;
         this.version = version;
         digest = version.getDigest();
         this.slots = slots;

@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHO
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
+import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import com.dinvale.modelpool.core.routing.state.VersionRoles;
 import com.dinvale.modelpool.core.routing.state.VersionRoles.Role;
 import java.util.ArrayList;
@@ -86,7 +87,18 @@ public final class ReplicaSelector {
         if (model.isCritical()) {
             return new HomeSubsetStrategy(model);
         }
-        return model.gateway.getSurplusGatewayShare() > 0 ? new SubsetStrategy(model) : new BacklogStrategy(model);
+        String zone = model.gateway.getZone();
+        return zone.isEmpty()
+                ? createSharedStrategy("")
+                : new ZoneStrategy(model, createSharedStrategy(zone), createSharedStrategy(""));
+    }
+
+    /** Creates the strategy for replicas that the gateways of {@code zone} share; all gateways if it is empty. */
+    private DispatchStrategy createSharedStrategy(String zone) {
+        RoutingContext.GatewayGroup gateways = model.gateway.findGroup(zone);
+        return gateways.size() > THRESHOLDS.gatewaysPerWorker()
+                ? new SubsetStrategy(model, gateways)
+                : new BacklogStrategy(model);
     }
 
     /** Returns the routable replicas of all versions. */

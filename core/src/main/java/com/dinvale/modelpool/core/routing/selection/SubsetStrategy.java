@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.routing.selection;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.core.routing.state.ModelContext;
+import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -31,10 +32,10 @@ final class SubsetStrategy extends BacklogStrategy {
     private int previousPeakDemand;
     private long windowStartNanos;
 
-    SubsetStrategy(ModelContext model) {
+    SubsetStrategy(ModelContext model, RoutingContext.GatewayGroup gateways) {
         super(model);
-        gatewayCount = model.gateway.getGatewayCount();
-        gatewayIndex = model.gateway.getGatewayIndex();
+        gatewayCount = gateways.size();
+        gatewayIndex = gateways.ownIndex();
         windowStartNanos = model.gateway.scheduler.getNanos();
     }
 

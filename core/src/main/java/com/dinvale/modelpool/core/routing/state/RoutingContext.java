@@ -5,8 +5,9 @@ import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHO
 import com.dinvale.modelpool.api.PauseAwareScheduler;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
-import com.dinvale.modelpool.api.proto.GatewayMember;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** The clocks, the policy and the measurements that all models and workers of one router share. */
@@ -24,6 +25,8 @@ public final class RoutingContext {
 
     private volatile PolicySnapshot policy = PolicySnapshot.NONE;
     private List<String> gatewayIds = List.of();
+    private Map<String, String> zonesByGateway = Map.of();
+    private String zone = "";
 
     public RoutingContext(Scheduler scheduler, RandomGenerator random, String gatewayId) {
         this.scheduler = scheduler;
@@ -36,16 +39,41 @@ public final class RoutingContext {
         return policy;
     }
 
-    /** Returns whether {@code next} has other gateways than the previous policy. */
+    /** Returns whether {@code next} has other gateways than the previous policy, or has them in other zones. */
     public boolean setPolicy(PolicySnapshot next) {
-        List<String> previousIds = gatewayIds;
+        Map<String, String> previousZones = zonesByGateway;
         policy = next;
-        gatewayIds = next.getPolicy().getGatewaysList().stream()
-                .map(GatewayMember::getId)
-                .sorted()
-                .toList();
-        return !gatewayIds.equals(previousIds);
+        zonesByGateway = new TreeMap<>();
+        next.getPolicy().getGatewaysList().forEach(member -> zonesByGateway.put(member.getId(), member.getZone()));
+        gatewayIds = List.copyOf(zonesByGateway.keySet());
+        zone = zonesByGateway.getOrDefault(gatewayId, "");
+        return !zonesByGateway.equals(previousZones);
     }
+
+    /** Returns the zone under which this gateway is registered; empty for none. */
+    public String getZone() {
+        return zone;
+    }
+
+    /** Whether traffic to a worker in {@code workerZone} leaves this gateway's zone. Without a zone, none does. */
+    public boolean isRemote(String workerZone) {
+        return !zone.isEmpty() && !zone.equals(workerZone);
+    }
+
+    /** Returns the gateways that divide the workers of {@code workerZone} among them: those in it, or else all. */
+    public GatewayGroup findGroup(String workerZone) {
+        List<String> ids = workerZone.isEmpty()
+                ? List.of()
+                : gatewayIds.stream()
+                        .filter(id -> workerZone.equals(zonesByGateway.get(id)))
+                        .toList();
+        return ids.isEmpty()
+                ? new GatewayGroup(getGatewayCount(), getGatewayIndex())
+                : new GatewayGroup(ids.size(), ids.indexOf(gatewayId));
+    }
+
+    /** @param ownIndex this gateway's index in the group; -1 if it is no member */
+    public record GatewayGroup(int size, int ownIndex) {}
 
     public int getGatewayCount() {
         return Math.max(1, gatewayIds.size());
