@@ -134,7 +134,17 @@ final class ClientService {
                         NettySender.createForGateways(context.protocol(), gateways, clientKey, loop, peakConcurrency);
                     case PROXY ->
                         NettySender.createForProxy(
-                                target.proxies().get(trafficIndex * zones.getCount() + zone), clientKey, loop);
+                                target.proxies()
+                                        .get(
+                                                context.workload()
+                                                                        .getScenario()
+                                                                        .pool()
+                                                                        .zones()
+                                                                > 0
+                                                        ? zone
+                                                        : trafficIndex),
+                                clientKey,
+                                loop);
                 })
                 .toList();
     }

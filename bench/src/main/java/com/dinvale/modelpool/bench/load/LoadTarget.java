@@ -7,6 +7,6 @@ import java.util.List;
  * Where the client services send. The lists follow the order of the scenario's traffic entries.
  *
  * @param clientKeys empty if the services present none
- * @param proxies the gRPC address of each service's proxy in each zone; empty if the services call the gateways themselves
+ * @param proxies the gRPC address of each zone's proxy, or without zones of each service's; empty if the services call the gateways themselves
  */
 public record LoadTarget(Gateways gateways, List<String> clientKeys, List<Address> proxies, ClientZones zones) {}

@@ -30,7 +30,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** What one host's client services need to call a cluster: a key each under TLS, and a proxy each in every zone if the run has proxies. */
+/** What one host's client services need to call a cluster: a key each under TLS, and if the run has proxies, one for each zone or else for each service. */
 public final class RunClients implements AutoCloseable {
     private static final Duration KEY_TIMEOUT = Duration.ofMinutes(10);
     private static final int MAX_NAMED_MODELS = 1000;
@@ -48,12 +48,14 @@ public final class RunClients implements AutoCloseable {
         this.context = context;
         this.manifest = manifest;
         RunHeader header = context.getHeader();
+        int zoneCount = header.scenario().pool().zones();
         proxies = new LocalProxies(
                 manifest,
                 clusterDirectory,
                 header.protocol() == Protocol.PROXY
-                        ? header.scenario().traffic().size()
-                                * context.getClientZones().getCount()
+                        ? (zoneCount > 0
+                                ? zoneCount
+                                : header.scenario().traffic().size())
                         : 0,
                 proxyCpus);
     }
