@@ -200,7 +200,6 @@ public final class WorkerCore<P> {
                 .setWorkerId(workerId)
                 .setClusterId(policy.getPolicy().getClusterId())
                 .setPolicyRevision(policy.getRevision())
-                .setZone(spec.getZone())
                 .setSlotCount(spec.getSlotCount())
                 .addAllReplicas(replicas)
                 .addAllRoutings(routingsByModel.values())
