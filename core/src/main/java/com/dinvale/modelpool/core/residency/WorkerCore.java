@@ -200,6 +200,7 @@ public final class WorkerCore<P> {
                 .setWorkerId(workerId)
                 .setClusterId(policy.getPolicy().getClusterId())
                 .setPolicyRevision(policy.getRevision())
+                .setZone(spec.getZone())
                 .setSlotCount(spec.getSlotCount())
                 .addAllReplicas(replicas)
                 .addAllRoutings(routingsByModel.values())

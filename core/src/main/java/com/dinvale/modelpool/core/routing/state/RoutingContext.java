@@ -72,7 +72,7 @@ public final class RoutingContext {
                 : new GatewayGroup(ids.size(), ids.indexOf(gatewayId));
     }
 
-    /** @param ownIndex this gateway's index in the group; -1 if it is no member */
+    /** Some gateways, with this gateway's index among them; -1 if it is not one of them. */
     public record GatewayGroup(int size, int ownIndex) {}
 
     public int getGatewayCount() {
