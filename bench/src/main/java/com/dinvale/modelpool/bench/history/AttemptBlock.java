@@ -74,13 +74,10 @@ public final class AttemptBlock {
             throw new IOException("a block claims " + size + " attempts; the limit is " + CAPACITY);
         }
         long[][] columns = new long[COLUMN_COUNT][size];
-        for (long[] column : columns) {
-            // Releases up to 0.4.0 wrote no tenants.
-            if (column == columns[COLUMN_COUNT - 1] && input.isAtEnd()) {
-                break;
-            }
+        // Releases up to 0.4.0 wrote no tenants, which are the last column.
+        for (int column = 0; column < COLUMN_COUNT - 1 || (column < COLUMN_COUNT && !input.isAtEnd()); column++) {
             for (int index = 0; index < size; index++) {
-                column[index] = input.readSInt64();
+                columns[column][index] = input.readSInt64();
             }
         }
         for (int index = 0; index < size; index++) {
