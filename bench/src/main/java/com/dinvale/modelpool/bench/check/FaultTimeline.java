@@ -34,12 +34,19 @@ public final class FaultTimeline {
     public FaultTimeline(History history) {
         long error = history.computeClockErrorMicros();
         List<FaultEnded> ends = history.selectEvents(FaultEnded.class);
-        for (FaultBegan began : history.selectEvents(FaultBegan.class)) {
+        List<FaultBegan> beginnings = history.selectEvents(FaultBegan.class);
+        for (FaultBegan began : beginnings) {
             long end = ends.stream()
                     .filter(ended -> ended.node().equals(began.node()) && ended.atMicros() >= began.atMicros())
                     .mapToLong(FaultEnded::atMicros)
                     .min()
                     .orElse(RunClock.NEVER);
+            // A later fault of the node takes over, so that the node never counts twice toward an outage.
+            for (FaultBegan next : beginnings) {
+                if (next.node().equals(began.node()) && next.atMicros() > began.atMicros()) {
+                    end = Math.min(end, next.atMicros() - 2 * error);
+                }
+            }
             faults.add(new Fault(
                     began.node(), began.role(), began.action(), new Interval(began.atMicros() - error, end + error)));
             faultsByNode
