@@ -11,6 +11,8 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /** The Linux calls that the JDK lacks. A thread id of 0 is the calling thread. */
 public final class Linux {
@@ -19,8 +21,6 @@ public final class Linux {
     public static final int SIGSTOP = 19;
     public static final int SIGIO = 29;
 
-    private static final int RLIMIT_DATA = 2;
-    private static final int RLIMIT_NOFILE = 7;
     private static final int PR_SET_PDEATHSIG = 1;
     private static final int WNOHANG = 1;
     private static final int PR_SET_CHILD_SUBREAPER = 36;
@@ -38,6 +38,10 @@ public final class Linux {
     private static final int RUSAGE_THREAD = 1;
     private static final int RUSAGE_WORDS = 18;
     private static final int RUSAGE_NVCSW_INDEX = 16;
+    /** The same for a process. */
+    private static final int PROCESS_CPU_CLOCK = 2;
+
+    private static final int CLOCK_PROCESS_CPUTIME_ID = 2;
     private static final int O_CLOEXEC = 0x80000;
     private static final int F_SETLEASE = 1024;
     private static final int F_RDLCK = 0;
@@ -64,9 +68,33 @@ public final class Linux {
 
     /** Returns the CPU time of a thread of this process. */
     static long getThreadCpuNanos(int threadId) {
+        return readClockNanos((~threadId << 3) | THREAD_CPU_CLOCK);
+    }
+
+    /** Returns the CPU time of processes, without their children. One that has been reaped counts as 0. */
+    public static long sumProcessCpuNanos(List<Integer> pids) {
+        long nanos = 0;
+        for (int pid : pids) {
+            nanos += readClockNanos((~pid << 3) | PROCESS_CPU_CLOCK);
+        }
+        return nanos;
+    }
+
+    /** Blocks until this process has used {@code nanos} more of CPU time, or a signal arrives. */
+    static void waitForProcessCpuTime(long nanos) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment timespec = arena.allocateFrom(JAVA_LONG, nanos / 1_000_000_000, nanos % 1_000_000_000);
+            if (callFunction(findFunction("clock_nanosleep"), CLOCK_PROCESS_CPUTIME_ID, 0, timespec.address()) != 0) {
+                // A sandbox may lack timers on CPU clocks.
+                LockSupport.parkNanos(nanos);
+            }
+        }
+    }
+
+    private static long readClockNanos(int clockId) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment timespec = arena.allocate(JAVA_LONG, 2);
-            callFunction(CLOCK_GETTIME, (~threadId << 3) | THREAD_CPU_CLOCK, timespec.address(), 0);
+            callFunction(CLOCK_GETTIME, clockId, timespec.address(), 0);
             return timespec.get(JAVA_LONG, 0) * 1_000_000_000 + timespec.get(JAVA_LONG, Long.BYTES);
         }
     }
@@ -109,37 +137,8 @@ public final class Linux {
         callFunction(findFunction("signal"), signal, 0, 0);
     }
 
-    static long getDescriptorLimit() {
-        return getSoftLimit(RLIMIT_NOFILE);
-    }
-
-    static long getDataLimit() {
-        return getSoftLimit(RLIMIT_DATA);
-    }
-
-    private static long getSoftLimit(int resource) {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment limits = arena.allocate(JAVA_LONG, 2);
-            callFunction(findFunction("getrlimit"), resource, limits.address(), 0);
-            return limits.get(JAVA_LONG, 0);
-        }
-    }
-
     static int getParentPid() {
         return callFunction(findFunction("getppid"), 0, 0, 0);
-    }
-
-    /** Sets the soft {@code RLIMIT_DATA} of a process, within its hard limit. Has no effect if it has exited. */
-    public static void setDataLimit(long pid, long limitBytes) {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment prlimit = findFunction("prlimit");
-            MemorySegment limits = arena.allocate(JAVA_LONG, 2);
-            if (Libc.callFunction(prlimit, pid, RLIMIT_DATA, 0, limits.address()) == 0) {
-                long hardBytes = limits.getAtIndex(JAVA_LONG, 1);
-                limits.setAtIndex(JAVA_LONG, 0, hardBytes < 0 ? limitBytes : Math.min(limitBytes, hardBytes));
-                Libc.callFunction(prlimit, pid, RLIMIT_DATA, limits.address(), 0);
-            }
-        }
     }
 
     /** Returns the descriptors of the read end and the write end, which {@link #closeDescriptor} closes. */

@@ -6,6 +6,7 @@ import java.nio.file.Path;
  * What a runtime needs in order to load a model.
  *
  * @param artifact holds the verified bytes only until the load ends, so no result may depend on a later read
+ * @param lockableBytes how much of an archive's files may be locked in memory
  * @param directory for this replica's files, relative to the working directory; the worker deletes it after the exit
  */
-record LoadRequest(Path artifact, long memoryBytes, int slotCount, Path directory) {}
+record LoadRequest(Path artifact, long memoryBytes, long lockableBytes, int slotCount, Path directory) {}

@@ -1,23 +1,22 @@
 package com.dinvale.modelpool.runtime;
 
-import com.dinvale.modelpool.api.Libc;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops a request before it takes the last {@link ModelProtocol#JVM_RESERVE_BYTES} of the process's limit. A failed
- * allocation only fails a request, but one of the JVM's own ends the process. Thread-safe.
+ * Keeps an ONNX process within the limit of {@link ProcessMemory}, at the expense of its largest request. A large tensor is
+ * refused before it is written, because an operator cannot be stopped. All other memory is sampled, each time that the
+ * process has used the CPU time in which it could have reached the limit: an idle process is never sampled. Thread-safe.
  */
-final class MemoryMonitor {
-    /** A thread touches less than 4 MiB of new memory in this time. */
-    private static final long PERIOD_NANOS = 2_000_000;
+final class MemoryMonitor implements AllocationHook.TensorAllocator {
+    /** Other requests may exceed the limit by this much, until a stopped one has freed its memory. */
+    private static final long OVERDRAFT_BYTES = 32 << 20;
 
-    /** The sampling pauses until a stopped request has ended, for at most this many periods. */
-    private static final int STOP_PERIOD_COUNT = 100;
+    private static final long MIN_PERIOD_CPU_NANOS = 2_000_000;
 
-    private static final long STOP_PERIOD_NANOS = 10_000_000;
+    /** If this many requests have been stopped without a return below the limit, the excess is not theirs. */
+    private static final int MAX_STOP_COUNT = 100;
 
     /** Among the fields of {@code /proc/PID/stat} that follow the thread's name. */
     private static final int STAT_MINFLT_INDEX = 7;
@@ -28,8 +27,8 @@ final class MemoryMonitor {
         private final int threadId;
         private final Thread thread = Thread.currentThread();
         private final long initialFaultCount = PageFaults.countForCurrentThread();
+        private long tensorBytes;
         private volatile boolean exceeded;
-        private volatile boolean closed;
 
         private Registration(int threadId, Runnable stopAction) {
             this.threadId = threadId;
@@ -40,23 +39,23 @@ final class MemoryMonitor {
             return exceeded;
         }
 
-        private long countPageFaults() {
-            String stat = ProcessTree.readFile(ProcessHandle.current().pid(), "task/" + threadId + "/stat");
-            return stat.isEmpty()
-                    ? 0
-                    : Long.parseLong(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[STAT_MINFLT_INDEX])
-                            - initialFaultCount;
+        /** Page faults show strings and containers too, but not the tensors that reuse pages. */
+        private long estimateBytes() {
+            String stat = ProcessTree.readFile(threadId, "task/" + threadId + "/stat");
+            long faultCount = stat.isEmpty()
+                    ? initialFaultCount
+                    : Long.parseLong(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[STAT_MINFLT_INDEX]);
+            return Math.max(tensorBytes, (faultCount - initialFaultCount) * PageTable.PAGE_BYTES);
         }
 
         @Override
         public void close() {
             if (exceeded) {
-                MemoryBallast.releaseBallast();
-                releaseFreedMemory();
+                // While it is registered, no other request is stopped for its memory.
+                ProcessMemory.releaseFreedMemory();
             }
             synchronized (MemoryMonitor.this) {
                 requests.remove(this);
-                closed = true;
             }
             if (exceeded) {
                 AllocationHook.cancelFailure();
@@ -64,101 +63,173 @@ final class MemoryMonitor {
         }
     }
 
-    /** Oldest first. */
     private final List<Registration> requests = new ArrayList<>();
+    private final TensorHeap heap;
 
-    /** What counts towards the limit without being resident, such as thread stacks. */
-    private final long untouchedBytes;
+    /** Bounds the period, because the budget falls to this at the end of the load. */
+    private final long memoryBytes;
 
-    MemoryMonitor() {
-        String status = readStatus();
-        untouchedBytes = ProcessTree.parseBytes(status, "VmData")
-                - ProcessTree.parseBytes(status, "RssAnon")
-                + MemoryBallast.getReleasedBytes();
-        Thread.ofPlatform().name("memory-monitor").daemon().start(this::monitorRequests);
+    /** What was resident when the session had been created; 0 until then. */
+    private long sessionBytes;
+
+    private long usedBytesAtStop;
+    private int stopCount;
+
+    /** Until {@link #recordSession}, an excess ends the process. */
+    MemoryMonitor(long memoryBytes) {
+        this.memoryBytes = memoryBytes;
+        heap = new TensorHeap(memoryBytes);
+        ProcessMemory.setCacheRelease(this::releaseFreePages);
+        Thread.ofPlatform().name("memory-monitor").daemon().start(this::monitorProcess);
     }
 
-    /** Called on thread {@code threadId}. {@code stopAction} runs on the monitor's, and never after the close. */
+    synchronized void recordSession() {
+        ProcessMemory.releaseFreedMemory();
+        sessionBytes = ProcessMemory.readResidentBytes();
+    }
+
+    /** Called on thread {@code threadId}. {@code stopAction} runs on any thread, and never after the close. */
     synchronized Registration registerRequest(int threadId, Runnable stopAction) {
-        MemoryBallast.acquireBallast();
         requests.add(new Registration(threadId, stopAction));
-        notifyAll();
         return requests.getLast();
     }
 
-    private void monitorRequests() {
-        try {
-            while (true) {
-                waitForRequest();
-                LockSupport.parkNanos(PERIOD_NANOS);
-                Registration largest = isReserveInUse() ? findLargestRequest() : null;
-                if (largest != null && !largest.exceeded) {
-                    releaseFreedMemory();
-                    if (isReserveInUse()) {
-                        stopRequest(largest);
-                        // Its operator may yet exhaust the memory, and running Java code makes the JVM allocate.
-                        for (int count = 0; count < STOP_PERIOD_COUNT && !largest.closed; count++) {
-                            LockSupport.parkNanos(STOP_PERIOD_NANOS);
-                        }
-                    }
-                }
+    private synchronized void releaseFreePages() {
+        heap.releaseFreePages();
+    }
+
+    /** Includes the tensors that have been allocated, but not yet written. */
+    private long measureRoomBytes() {
+        return ProcessMemory.getLimitBytes() - measureUsedBytes();
+    }
+
+    private long measureUsedBytes() {
+        return Math.max(ProcessMemory.readResidentBytes(), sessionBytes + heap.getHeldBytes());
+    }
+
+    @Override
+    public synchronized long allocateTensor(long byteCount) {
+        Registration own = findOwnRequest();
+        if (own == null || own.exceeded) {
+            return 0;
+        }
+        long address = makeRoom(own, byteCount) ? heap.allocateBlock(byteCount) : 0;
+        if (address == 0) {
+            recordExcess(own);
+        } else {
+            own.tensorBytes += byteCount;
+        }
+        return address;
+    }
+
+    private boolean makeRoom(Registration own, long byteCount) {
+        long newBytes = heap.countNewBytes(byteCount);
+        if (newBytes == 0 || newBytes <= measureRoomBytes()) {
+            return true;
+        }
+        ProcessMemory.releaseFreedMemory();
+        long missingBytes = heap.countNewBytes(byteCount) - measureRoomBytes();
+        if (missingBytes <= 0 || missingBytes > OVERDRAFT_BYTES) {
+            return missingBytes <= 0;
+        }
+        if (isStopping()) {
+            return true;
+        }
+        Registration largest = findLargestRequest(own.estimateBytes() + byteCount);
+        if (largest == null || largest.equals(own)) {
+            return false;
+        }
+        stopRequest(largest);
+        return true;
+    }
+
+    @Override
+    public boolean tryFreeTensor(long address) {
+        if (!heap.contains(address)) {
+            return false;
+        }
+        synchronized (this) {
+            long byteCount = heap.freeBlock(address);
+            Registration own = findOwnRequest();
+            if (own != null) {
+                own.tensorBytes -= byteCount;
             }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+        }
+        return true;
+    }
+
+    private @Nullable Registration findOwnRequest() {
+        for (int index = 0; index < requests.size(); index++) {
+            if (requests.get(index).thread.equals(Thread.currentThread())) {
+                return requests.get(index);
+            }
+        }
+        return null;
+    }
+
+    private void monitorProcess() {
+        while (true) {
+            long roomBytes = Math.min(checkProcess(), memoryBytes);
+            Linux.waitForProcessCpuTime(
+                    Math.max(MIN_PERIOD_CPU_NANOS, roomBytes / ProcessMemory.MAX_GROWTH_BYTES_PER_NANO));
         }
     }
 
-    private synchronized void waitForRequest() throws InterruptedException {
-        while (requests.isEmpty()) {
-            wait();
+    /** Returns how much more may become resident before the next check. */
+    private synchronized long checkProcess() {
+        long roomBytes = ProcessMemory.getLimitBytes() - ProcessMemory.readResidentBytes();
+        if (roomBytes < 0) {
+            ProcessMemory.releaseFreedMemory();
+            roomBytes = measureRoomBytes();
         }
+        if (roomBytes >= 0) {
+            stopCount = 0;
+            return roomBytes;
+        }
+        boolean stopping = isStopping();
+        long growthBytes = stopping ? measureUsedBytes() - usedBytesAtStop : -roomBytes;
+        if (sessionBytes == 0 || stopCount >= MAX_STOP_COUNT) {
+            ReplicaExit.exitProcess(ModelProtocol.OUT_OF_MEMORY_STATUS, "");
+        }
+        if (!stopping || growthBytes > OVERDRAFT_BYTES) {
+            boolean blamesAny = !stopping && growthBytes > OVERDRAFT_BYTES;
+            Registration largest = findLargestRequest(blamesAny ? -1 : ProcessMemory.MIN_CHECKED_BYTES);
+            if (largest != null) {
+                stopRequest(largest);
+            } else if (stopping && growthBytes > ProcessMemory.getLimitBytes()) {
+                ReplicaExit.exitProcess(ModelProtocol.OUT_OF_MEMORY_STATUS, "an operator could not be stopped");
+            }
+        }
+        return OVERDRAFT_BYTES;
     }
 
-    /** Returns the request that has touched the most new pages, or the oldest if there is no memory to find out. */
-    private synchronized @Nullable Registration findLargestRequest() {
+    private boolean isStopping() {
+        return requests.stream().anyMatch(request -> request.exceeded);
+    }
+
+    /** Returns the largest of the requests that have not been stopped, if it has more than {@code minBytes}. */
+    private @Nullable Registration findLargestRequest(long minBytes) {
         Registration largest = null;
-        long maxFaultCount = -1;
-        try {
-            for (Registration request : requests) {
-                long faultCount = request.countPageFaults();
-                if (faultCount > maxFaultCount) {
-                    largest = request;
-                    maxFaultCount = faultCount;
-                }
+        long maxBytes = minBytes;
+        for (Registration request : requests) {
+            long byteCount = request.exceeded ? minBytes : request.estimateBytes();
+            if (byteCount > maxBytes) {
+                largest = request;
+                maxBytes = byteCount;
             }
-        } catch (OutOfMemoryError e) {
-            return requests.isEmpty() ? null : requests.getFirst();
         }
         return largest;
     }
 
-    private synchronized void stopRequest(Registration request) {
-        if (requests.contains(request)) {
-            request.exceeded = true;
-            AllocationHook.failAllocation(request.thread);
-            MemoryBallast.acquireLargestBallast();
-            request.stopAction.run();
-        }
+    private void recordExcess(Registration request) {
+        request.exceeded = true;
+        usedBytesAtStop = measureUsedBytes();
     }
 
-    /** {@code VmData} also counts freed memory within the allocator's heap, which the JVM can use. */
-    private boolean isReserveInUse() {
-        try {
-            String status = readStatus();
-            long usedBytes = Math.min(
-                    ProcessTree.parseBytes(status, "VmData") + MemoryBallast.getReleasedBytes(),
-                    ProcessTree.parseBytes(status, "RssAnon") + untouchedBytes);
-            return Long.compareUnsigned(usedBytes + ModelProtocol.JVM_RESERVE_BYTES, Linux.getDataLimit()) > 0;
-        } catch (OutOfMemoryError e) {
-            return true;
-        }
-    }
-
-    private static String readStatus() {
-        return ProcessTree.readFile(ProcessHandle.current().pid(), "status");
-    }
-
-    private static void releaseFreedMemory() {
-        Libc.callFunction(Libc.findFunction("malloc_trim"), 0, 0, 0, 0);
+    private void stopRequest(Registration request) {
+        recordExcess(request);
+        stopCount++;
+        AllocationHook.failAllocation(request.thread);
+        request.stopAction.run();
     }
 }

@@ -18,6 +18,9 @@ interface Model {
     /** Returns inputs that match the signature. */
     List<Tensor> createWarmUpInputs();
 
+    /** Follows the warm-up, and precedes the first request. */
+    default void finishLoad() {}
+
     /** Returns how long after the hand-over of its artifact the model is ready at the earliest. */
     default long getMinLoadNanos() {
         return 0;

@@ -14,7 +14,7 @@ import java.nio.channels.SocketChannel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A model process's blocking end of one {@link ModelProtocol} connection, confined to one thread. */
+/** A model process's blocking end of one {@link ModelProtocol} connection, confined to one thread except for {@link #sendDetail}. */
 final class ModelChannel implements AutoCloseable {
     private static final int BUFFER_BYTES = 16 << 10;
     private static final int MAX_TEXT_LENGTH = 1000;
@@ -27,6 +27,9 @@ final class ModelChannel implements AutoCloseable {
 
     /** Holds the frames that exceed the buffers, until the next read. */
     private @Nullable Arena largeFrames;
+
+    /** The size of the received frame in {@link #largeFrames}. */
+    private int largeInputBytes;
 
     /** A frame, whose body is valid until the next read. */
     record Frame(byte kind, ByteBuffer body) {}
@@ -52,6 +55,8 @@ final class ModelChannel implements AutoCloseable {
             input.position(input.position() + bodyBytes);
             return new Frame(kind, body);
         }
+        largeInputBytes = bodyBytes;
+        ProcessMemory.addInputs(bodyBytes);
         ByteBuffer body;
         try {
             body = allocateLargeFrame(bodyBytes).put(input);
@@ -67,6 +72,8 @@ final class ModelChannel implements AutoCloseable {
         if (largeFrames != null) {
             largeFrames.close();
             largeFrames = null;
+            ProcessMemory.removeInputs(largeInputBytes);
+            largeInputBytes = 0;
         }
     }
 
@@ -97,7 +104,7 @@ final class ModelChannel implements AutoCloseable {
         if (largeFrames == null) {
             largeFrames = Arena.ofConfined();
         }
-        return largeFrames.allocate(byteCount).asByteBuffer();
+        return ProcessMemory.allocateBuffer(largeFrames, byteCount).asByteBuffer();
     }
 
     private ByteBuffer startFrame(byte kind, int bodyBytes) {
@@ -114,9 +121,19 @@ final class ModelChannel implements AutoCloseable {
     }
 
     void setTextReply(byte kind, String text) {
-        setReply(
-                kind,
-                text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)).getBytes(UTF_8));
+        setReply(kind, encodeText(text));
+    }
+
+    private static byte[] encodeText(String text) {
+        return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)).getBytes(UTF_8);
+    }
+
+    void sendDetail(String detail) throws IOException {
+        byte[] body = encodeText(detail);
+        writeFrame(ByteBuffer.allocate(ModelProtocol.REPLY_PREFIX_BYTES + body.length)
+                .putInt(0, body.length)
+                .put(Integer.BYTES, ModelProtocol.DETAIL)
+                .put(ModelProtocol.REPLY_PREFIX_BYTES, body));
     }
 
     void setResultReply(List<Tensor> outputs, byte[] parameterRecords) {
@@ -138,8 +155,12 @@ final class ModelChannel implements AutoCloseable {
                 .putLong(ModelProtocol.PREFIX_BYTES, cpuNanos)
                 .putLong(ModelProtocol.PREFIX_BYTES + Long.BYTES, blockedNanos)
                 .flip();
-        while (reply.hasRemaining()) {
-            socket.write(reply);
+        writeFrame(reply);
+    }
+
+    private synchronized void writeFrame(ByteBuffer frame) throws IOException {
+        while (frame.hasRemaining()) {
+            socket.write(frame);
         }
     }
 

@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,6 +50,7 @@ public final class ModelMain {
         process.runtime.initializeRuntime();
         // The first connection initializes classes, which the request threads would otherwise race to do.
         ModelChannel control = new ModelChannel(process.launchId, ModelProtocol.CONTROL_INDEX, ThreadIds.getCurrent());
+        ReplicaExit.setControlChannel(control);
         while (process.threadCount < Integer.parseInt(arguments[2])) {
             process.startRequestThread();
         }
@@ -117,7 +119,7 @@ public final class ModelMain {
             // The worker has closed the connection.
         } catch (RuntimeException | Error e) {
             e.printStackTrace();
-            System.exit(1);
+            ReplicaExit.exitProcess(1, "");
         }
     }
 
@@ -202,8 +204,9 @@ public final class ModelMain {
 
     private void exitIfArchiveChanged() {
         UnpackedArchive files = archive;
-        if (files != null && files.findChange() != null) {
-            System.exit(ModelProtocol.ARTIFACT_CHANGED_STATUS);
+        String change = files == null ? null : files.findChange();
+        if (change != null) {
+            ReplicaExit.exitProcess(ModelProtocol.ARTIFACT_CHANGED_STATUS, change);
         }
     }
 
@@ -211,8 +214,18 @@ public final class ModelMain {
     private byte[] loadModel(ByteBuffer request) throws IOException {
         long handOverNanos = request.getLong();
         long memoryBytes = request.getLong();
+        long loadLimitBytes = request.getLong();
+        long lockableBytes = request.getLong();
         LoadRequest load = new LoadRequest(
-                Path.of(UTF_8.decode(request).toString()), memoryBytes, threadCount, Path.of(Long.toString(launchId)));
+                Path.of(UTF_8.decode(request).toString()),
+                memoryBytes,
+                lockableBytes,
+                threadCount,
+                Path.of(Long.toString(launchId)));
+        long budgetBytes = memoryBytes + ModelProtocol.RUNTIME_HEADROOM_BYTES;
+        long parsedFileBytes = runtime == ModelRuntime.ONNX ? Files.size(load.artifact()) : 0;
+        ProcessMemory.recordBase();
+        ProcessMemory.setBudgetBytes(Math.min(loadLimitBytes, budgetBytes + parsedFileBytes));
         archive = runtime.unpackArchive(load);
         Model loaded = runtime.loadModel(load, archive);
         long warmUpNanos = warmUp(loaded);
@@ -227,6 +240,11 @@ public final class ModelMain {
         if (getEvictionCount() > 0) {
             throw new UnpackedArchive.FilesEvictedException();
         }
+        ProcessMemory.setBudgetBytes(budgetBytes);
+        if (!ProcessMemory.makeRoom(0)) {
+            throw new OutOfMemoryError();
+        }
+        loaded.finishLoad();
         model = loaded;
         ByteArrayOutputStream reply = new ByteArrayOutputStream();
         DataOutputStream output = new DataOutputStream(reply);

@@ -19,19 +19,13 @@ public final class ModelProtocol {
     /** What a runtime may add to the model's memory: heap, compiled code and thread stacks, or an interpreter. */
     public static final long RUNTIME_HEADROOM_BYTES = 64 << 20;
 
-    /** The limit of a loaded ONNX model is higher by this much, which its requests must leave to the JVM. */
-    public static final long JVM_RESERVE_BYTES = 32 << 20;
-
     /** A request exists as a frame, as tensors, as outputs and as a reply. */
     public static final int REQUEST_COPY_COUNT = 4;
-
-    /** Allowances for inputs grow in these steps, so that small requests cause no system call. */
-    public static final long INPUT_STEP_BYTES = 1 << 20;
 
     /** Exit status: the model's program has failed a request, and is no longer ready. */
     public static final int UNREADY_STATUS = 119;
 
-    /** Exit status: the processes of a model's program together exceed its memory. */
+    /** Exit status: the model exceeds its memory, and no single request can be stopped instead. */
     public static final int OUT_OF_MEMORY_STATUS = 121;
 
     /** Exit status: something else has stopped the model's program. */
@@ -49,7 +43,7 @@ public final class ModelProtocol {
     /** First frame of every connection: the 8-byte launch id, the 4-byte thread index and the 4-byte thread id. */
     public static final byte HELLO = 0;
 
-    /** To the process: the 8-byte monotonic time of the hand-over, the 8-byte memory size and the artifact's path. */
+    /** To the process: the 8-byte monotonic time of the hand-over, the 8-byte sizes of the model's memory, of the limit for its load and of what it may lock, and the artifact's path. */
     public static final byte LOAD = 1;
 
     /**
@@ -96,6 +90,9 @@ public final class ModelProtocol {
 
     /** From the process: which limit the outputs for a request's inputs exceed. */
     public static final byte OUTPUTS_TOO_LARGE = 15;
+
+    /** From the process, unasked: text for the message of the replica's failure, if one follows. */
+    public static final byte DETAIL = 16;
 
     /** How a request is kept from using a slot that it has lost. */
     public enum Suspension {

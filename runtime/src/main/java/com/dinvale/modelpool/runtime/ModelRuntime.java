@@ -35,13 +35,17 @@ public enum ModelRuntime {
             return null;
         }
         Path directory = request.directory().resolve("files");
-        return new UnpackedArchive(request.artifact(), directory, request.memoryBytes(), this == PROCESS);
+        return new UnpackedArchive(
+                request.artifact(), directory, request.memoryBytes(), request.lockableBytes(), this == PROCESS);
     }
 
     Model loadModel(LoadRequest request, @Nullable UnpackedArchive archive) throws IOException {
         return switch (this) {
             case SYNTHETIC -> new SyntheticModel(request.artifact(), request.memoryBytes());
-            case ONNX -> new OnnxModel(archive == null ? request.artifact() : archive.findFile("model.onnx", "*.onnx"));
+            case ONNX ->
+                new OnnxModel(
+                        archive == null ? request.artifact() : archive.findFile("model.onnx", "*.onnx"),
+                        request.memoryBytes());
             case PROCESS -> {
                 if (archive == null) {
                     throw new InvalidInputException("an artifact of the runtime process must be a ZIP archive with a "

@@ -26,7 +26,7 @@ final class NativeBuffer extends OutputStream {
         int end = Math.addExact(offset, byteCount);
         if (end > buffer.capacity()) {
             long capacity = Math.max(end, Math.max(MIN_CAPACITY_BYTES, 2L * offset));
-            buffer = arena.allocate(capacity)
+            buffer = ProcessMemory.allocateBuffer(arena, capacity)
                     .asByteBuffer()
                     .order(ByteOrder.LITTLE_ENDIAN)
                     .put(buffer.flip());

@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
-import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
@@ -29,36 +28,25 @@ final class OnnxModel implements Model {
     private final Signature signature;
     private final MemoryMonitor memoryMonitor;
 
-    OnnxModel(Path artifact) throws IOException {
+    OnnxModel(Path artifact, long memoryBytes) throws IOException {
+        memoryMonitor = new MemoryMonitor(memoryBytes + ModelProtocol.RUNTIME_HEADROOM_BYTES);
         try (Arena arena = Arena.ofConfined()) {
             allocator = OrtFunction.GET_DEFAULT_ALLOCATOR.query(arena);
             session = createSession(artifact, arena);
             signature = readSignature(arena);
-            memoryMonitor = new MemoryMonitor();
         } catch (InvalidInputException | OperationFailedException e) {
             String advice = String.valueOf(e.getMessage()).contains("External data")
                     ? "; push a ZIP archive of the model and its external weights"
                     : "";
             throw new InvalidInputException("ONNX Runtime cannot load the artifact: " + e.getMessage() + advice, e);
         }
+        memoryMonitor.recordSession();
+        AllocationHook.redirectTensors(OrtLibrary.findEntryPoint(), memoryMonitor);
     }
 
-    /** Loads the library, and prepares for a request that exhausts the memory. */
     static void initializeRuntime() {
         long _ = getEnvironment();
-        // The first exception takes far longer, and the JVM cannot allocate until a failed operator frees its memory.
-        try (Arena arena = Arena.ofConfined()) {
-            long _ = OrtFunction.CREATE_TENSOR.query(
-                    arena,
-                    OrtFunction.GET_DEFAULT_ALLOCATOR.query(arena),
-                    arena.allocateFrom(JAVA_LONG, 1L << 60).address(),
-                    1,
-                    OnnxTypes.getElementType(DataType.UINT8));
-        } catch (OutOfMemoryError expected) {
-            // No machine has this much memory.
-        }
         AllocationHook.warmUp();
-        MemoryBallast.acquireBallast();
     }
 
     /** Loads the library if need be, and returns the process's one environment. */
@@ -75,7 +63,7 @@ final class OnnxModel implements Model {
         long options = OrtFunction.CREATE_SESSION_OPTIONS.query(arena);
         OrtFunction.SET_INTRA_OP_NUM_THREADS.call(options, 1);
         OrtFunction.SET_INTER_OP_NUM_THREADS.call(options, 1);
-        // An arena would keep the memory of the largest request for good.
+        // An arena's free memory could not be released while any request runs. TensorHeap takes its place.
         OrtFunction.DISABLE_CPU_MEM_ARENA.call(options);
         // The session would keep a memory pattern for every distinct input shape, without a limit.
         OrtFunction.DISABLE_MEM_PATTERN.call(options);
@@ -138,7 +126,6 @@ final class OnnxModel implements Model {
         List<Tensor> inputs = request.tensors();
         List<String> outputNames =
                 request.outputNames().isEmpty() ? signature.listOutputNames() : request.outputNames();
-        OrtLibrary.allocateExceptionState();
         long options = createRunOptions();
         // ONNX Runtime checks for a termination between operators, also within loops.
         Runnable stopAction = () -> OrtFunction.RUN_OPTIONS_SET_TERMINATE.call(options);
@@ -192,13 +179,9 @@ final class OnnxModel implements Model {
                 throw new OutOfMemoryError(e.getMessage());
             }
             throw e;
-        } finally {
-            if (registration.hasExceededMemory()) {
-                MemoryBallast.releaseBallast();
-            }
         }
         if (registration.hasExceededMemory()) {
-            // Its last operator has ended, and the conversion of its outputs would use the JVM's reserve.
+            // Its last operator has ended, and the conversion of its outputs would take still more memory.
             throw new OutOfMemoryError();
         }
     }

@@ -75,7 +75,7 @@ final class OnnxStrings {
         offsets.setAtIndex(JAVA_LONG, elementCount, textBytes);
         // The texts arrive at the end, and each moves forward to follow its length.
         long textOffset = (long) Integer.BYTES * elementCount;
-        MemorySegment data = arena.allocate(textOffset + textBytes);
+        MemorySegment data = ProcessMemory.allocateBuffer(arena, textOffset + textBytes);
         OrtFunction.GET_STRING_TENSOR_CONTENT.call(
                 value, data.address() + textOffset, textBytes, offsets.address(), elementCount);
         for (int index = 0; index < elementCount; index++) {

@@ -1,10 +1,8 @@
 package com.dinvale.modelpool.runtime;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.dinvale.modelpool.api.InvalidInputException;
-import com.dinvale.modelpool.api.Libc;
 import com.dinvale.modelpool.api.OperationFailedException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -69,9 +67,6 @@ enum OrtFunction {
     private static final int INVALID_ARGUMENT = 2;
     private static final int RUNTIME_EXCEPTION = 6;
 
-    private static final int ENOMEM = 12;
-    private static final MemorySegment ERRNO_LOCATION = Libc.findFunction("__errno_location");
-
     private final int index;
 
     OrtFunction(int index) {
@@ -85,21 +80,15 @@ enum OrtFunction {
 
     /** Calls a function that returns a status, and throws unless that is a success. */
     void call(long... arguments) {
-        MemorySegment errno = OrtLibrary.viewMemory(Libc.callLongFunction(ERRNO_LOCATION, 0, 0, 0, 0), Integer.BYTES);
-        errno.set(JAVA_INT, 0, 0);
         long status = invoke(arguments);
         if (status == 0) {
             return;
         }
-        boolean allocationFailed = errno.get(JAVA_INT, 0) == ENOMEM;
-        if (allocationFailed) {
-            MemoryBallast.releaseBallast();
-        }
         int code = (int) GET_ERROR_CODE.invoke(status);
         String message = OrtLibrary.readText(GET_ERROR_MESSAGE.invoke(status));
         RELEASE_STATUS.invoke(status);
-        // There is no error code for a failed allocation, and the message is truncated while memory is exhausted.
-        if (allocationFailed || message.contains("bad_alloc") || message.contains("Failed to allocate memory")) {
+        // There is no error code for a failed allocation.
+        if (message.contains("bad_alloc") || message.contains("Failed to allocate memory")) {
             throw new OutOfMemoryError(message);
         }
         throw code == FAIL || code == INVALID_ARGUMENT || code == RUNTIME_EXCEPTION

@@ -26,13 +26,12 @@ final class OrtLibrary {
     private static final int MAX_TEXT_BYTES = 64 << 10;
     private static final MemorySegment STRNLEN = Libc.findFunction("strnlen");
     private static final SymbolLookup LIBRARY = SymbolLookup.libraryLookup(extractLibrary(), Arena.global());
-    private static final MemorySegment GET_EXCEPTION_STATE = LIBRARY.findOrThrow("__cxa_get_globals");
     private static final long API = findApi();
 
     private OrtLibrary() {}
 
     private static long findApi() {
-        long base = Libc.callWithArguments(LIBRARY.findOrThrow("OrtGetApiBase"));
+        long base = Libc.callWithArguments(findEntryPoint());
         return Libc.callWithArguments(readFunction(base, 0), API_VERSION);
     }
 
@@ -93,9 +92,9 @@ final class OrtLibrary {
         return UTF_8.decode(viewMemory(address, byteCount).asByteBuffer()).toString();
     }
 
-    /** A thread's first C++ exception would allocate this state, and glibc aborts the process if that fails. */
-    static void allocateExceptionState() {
-        long _ = Libc.callLongFunction(GET_EXCEPTION_STATE, 0, 0, 0, 0);
+    /** Returns any function of the library. */
+    static MemorySegment findEntryPoint() {
+        return LIBRARY.findOrThrow("OrtGetApiBase");
     }
 
     private static MemorySegment readFunction(long table, int index) {

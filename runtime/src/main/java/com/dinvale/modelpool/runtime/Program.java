@@ -1,9 +1,7 @@
 package com.dinvale.modelpool.runtime;
 
 import com.dinvale.modelpool.api.PauseAwareClock;
-import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,25 +10,30 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A model's own program and all that it starts. They get the CPUs of the slots that their requests hold, are stopped
  * while every request is suspended or while they have none and exceed their {@link BackgroundCpuBudget},
- * and end together with this process. Thread-safe.
+ * and end together with this process, which exits if they exceed their {@link ProgramMemory}. Thread-safe.
  *
  * <p>They form a process group with this process, so a signal that drains the worker's group does not reach them. This
  * process adopts their orphans, so none leaves the tree.
  */
 final class Program {
-    private static final Duration TICK = Duration.ofMillis(100);
-    private static final long KILL_POLL_NANOS = 1_000_000;
+    /** The period of the monitor while the program is idle, and its longest. */
+    private static final long TICK_NANOS = 100_000_000;
 
-    /** An allowance outlasts its inputs by 1 to 2 times this. */
-    private static final int ALLOWANCE_TICK_COUNT = 10;
+    private static final long MIN_SAMPLE_PERIOD_NANOS = 2_000_000;
+
+    /** Samples below the period of a tick take at most about this part of one CPU. */
+    private static final int SAMPLE_COST_DIVISOR = 50;
+
+    private static final long KILL_POLL_NANOS = 1_000_000;
 
     /** A program that something else has stopped for this long is hung. */
     private static final long STOPPED_TIMEOUT_NANOS = 1_500_000_000;
@@ -38,8 +41,9 @@ final class Program {
     private final int pid = (int) ProcessHandle.current().pid();
     private final int parentPid = Linux.getParentPid();
     private final int controlThreadId = ThreadIds.getCurrent();
-    private final long limitBytes;
-    private final long dataLimitBytes = Linux.getDataLimit();
+    private final ProgramMemory memory;
+    private final ProgramOutput output;
+    private final Thread monitor;
     private final Process process;
 
     /** Whether the request of each thread, by its id, holds a slot. */
@@ -47,99 +51,63 @@ final class Program {
 
     private BitSet cpus = new BitSet();
     private boolean stopped;
-    private final InputAllowance allowance = new InputAllowance(this::listProcesses);
-    private volatile long allowanceBytes;
 
     /** Null while the program loads. */
     private @Nullable BackgroundCpuBudget cpuBudget;
 
     private boolean cpuBudgetExhausted;
 
-    /** The processes that had not exited at the last tick. */
-    private volatile long processCount;
+    private volatile boolean monitorIdle;
 
-    /** The fewest processes with which the program has become ready or given a result. */
-    private final AtomicLong requiredProcessCount = new AtomicLong();
+    /** From then on, the program's output may quote its inputs. */
+    private volatile boolean serving;
+
+    /** The processes that had not exited at the last sample. */
+    private volatile List<Integer> livePids = List.of();
+
+    /** The processes that the program has had since it became ready, which a child for one connection is not. */
+    private final Set<Integer> permanentPids = ConcurrentHashMap.newKeySet();
 
     /** Must be called on the main thread, because the program dies with the thread that starts it. */
-    Program(
-            ProgramManifest manifest,
-            Path workingDirectory,
-            Path homeDirectory,
-            Path socket,
-            int slotCount,
-            long limitBytes,
-            boolean mayOpenFilesForWriting)
-            throws IOException {
-        this.limitBytes = limitBytes;
+    Program(ProcessBuilder builder, Path homeDirectory, boolean mayOpenFilesForWriting) throws IOException {
+        memory = new ProgramMemory(homeDirectory);
         Linux.adoptOrphans();
         Linux.createProcessGroup();
-        // env comes first, because it would take a program whose path contains "=" for a variable.
-        List<String> command = new ArrayList<>(
-                List.of("/usr/bin/env", "--default-signal", findSetpriv(), "--pdeathsig", "KILL", "--"));
-        command.addAll(manifest.command());
-        ProcessBuilder builder = new ProcessBuilder(command)
-                .directory(workingDirectory.toFile())
-                .inheritIO()
-                .redirectInput(new File("/dev/null"));
-        Map<String, String> environment = builder.environment();
-        String home = Files.createDirectory(homeDirectory).toAbsolutePath().toString();
-        environment.putAll(
-                Map.of("HOME", home, "TMPDIR", home, "PYTHONDONTWRITEBYTECODE", "1", "PYTHONUNBUFFERED", "1"));
-        // A request has one slot, so more threads would only take turns.
-        environment.putAll(Map.of("OMP_NUM_THREADS", "1", "OPENBLAS_NUM_THREADS", "1"));
-        environment.putAll(manifest.environment());
-        environment.put("MODELPOOL_SOCKET", socket.toString());
-        environment.put("MODELPOOL_SLOTS", Integer.toString(slotCount));
+        // It starts first, so that it keeps the capabilities with which it finds the program's files in memory.
+        CompletableFuture<Program> started = new CompletableFuture<>();
+        monitor = Thread.ofPlatform()
+                .name("program-monitor")
+                .daemon()
+                .start(() -> started.join().monitorTree());
         Capabilities.dropCapabilities(mayOpenFilesForWriting);
         SecretFiles.denyAccess();
         ProtectedFiles.denyChanges(homeDirectory.resolve(".."));
         // This process must outlive the worker in order to kill the tree.
         Linux.setParentDeathSignal(0);
         process = builder.start();
-        Runtime.getRuntime().addShutdownHook(new Thread(this::killTree));
-        Thread.ofPlatform().name("program-monitor").daemon().start(this::monitorTree);
-    }
-
-    /** Searches the worker's {@code PATH}, because the manifest may replace the one that {@code env} searches. */
-    private static String findSetpriv() throws IOException {
-        for (String directory :
-                System.getenv().getOrDefault("PATH", "/usr/bin:/bin").split(":", -1)) {
-            Path file = Path.of(directory, "setpriv");
-            if (Files.isExecutable(file)) {
-                return file.toAbsolutePath().toString();
-            }
-        }
-        throw new IOException("setpriv is not in the worker's PATH");
+        ReplicaExit.setCleanup(this::killTree);
+        output = new ProgramOutput(process.getInputStream());
+        process.onExit().thenRun(() -> LockSupport.unpark(monitor));
+        started.complete(this);
     }
 
     /** The request on thread {@code threadId} has begun, or has lost or regained its slot. */
     synchronized void setRequestRunning(int threadId, boolean running) {
         requests.put(threadId, running);
         applyRequests();
-    }
-
-    /** Raises the limits of the tree for a request, as the worker does for this process. */
-    synchronized void addInputs(long byteCount) {
-        allowance.addInputs(byteCount);
-        applyAllowance();
-    }
-
-    private synchronized void reduceAllowance() {
-        allowance.reduceAllowance();
-        applyAllowance();
-    }
-
-    private void applyAllowance() {
-        if (allowanceBytes != allowance.getAllowedBytes()) {
-            allowanceBytes = allowance.getAllowedBytes();
-            ProcessTree.visitAll(
-                    this::listProcesses, child -> Linux.setDataLimit(child, dataLimitBytes + allowanceBytes));
+        if (monitorIdle) {
+            monitorIdle = false;
+            LockSupport.unpark(monitor);
         }
     }
 
+    /** Raises the limit of the tree for a request that is about to begin. */
+    void addInputs(long byteCount) {
+        memory.addInputs(byteCount);
+    }
+
     synchronized void removeRequest(int threadId, long byteCount) {
-        allowance.removeInputs(byteCount);
+        memory.removeInputs(byteCount);
         if (cpuBudget == null) {
             cpuBudget = new BackgroundCpuBudget(System::nanoTime, BackgroundCpuBudget.readCpuNanos(listProcesses()));
         }
@@ -181,43 +149,92 @@ final class Program {
         ProcessTree.visitAll(this::listProcesses, child -> Linux.sendSignal(child, signal));
     }
 
+    /**
+     * A process must run in order to allocate, to start another, to stop or to exit. So only a tree that has used CPU time
+     * is sampled, as often as it could use up the rest of its memory.
+     */
     private void monitorTree() {
-        PauseAwareClock clock = new PauseAwareClock(System::nanoTime, TICK.toNanos());
-        long tickCount = 0;
-        for (long runningNanos = clock.getNanos(); ; exitIfProgramEnds(TICK)) {
+        PauseAwareClock clock = new PauseAwareClock(System::nanoTime, TICK_NANOS);
+        long runningNanos = clock.getNanos();
+        long periodNanos = TICK_NANOS;
+        List<Integer> pids = List.of();
+        long sampledCpuNanos = -1;
+        long treeCpuNanos = 0;
+        boolean stoppedByOthers = false;
+        while (true) {
+            exitIfProgramEnds(Duration.ZERO);
             if (Linux.getParentPid() != parentPid) {
-                System.exit(1);
+                ReplicaExit.exitProcess(1, "");
             }
-            List<Integer> pids = listProcesses();
-            pids.stream().filter(child -> child != process.pid()).forEach(Linux::reapChild);
-            processCount = countLiveProcesses(pids);
-            // The first sum counts pages that forked processes share more than once. The second is slow to read.
-            if (sumBytes(pids, "status", "RssAnon", "RssShmem") > limitBytes + allowanceBytes
-                    && sumBytes(pids, "smaps_rollup", "Pss_Anon", "Pss_Shmem") > limitBytes + allowanceBytes) {
-                System.exit(ModelProtocol.OUT_OF_MEMORY_STATUS);
+            long cpuNanos = Linux.sumProcessCpuNanos(pids);
+            boolean active = cpuNanos != sampledCpuNanos;
+            sampledCpuNanos = cpuNanos;
+            if (active || stoppedByOthers || memory.isMeasurementDue()) {
+                long startCpuNanos = Linux.getThreadCpuNanos(0);
+                pids = listProcesses();
+                long roomBytes = sampleProcesses(pids);
+                treeCpuNanos = BackgroundCpuBudget.readCpuNanos(pids);
+                stoppedByOthers = isStoppedByOthers();
+                periodNanos = selectPeriodNanos(roomBytes, Linux.getThreadCpuNanos(0) - startCpuNanos);
             }
-            if (!isStoppedByOthers()) {
+            if (!stoppedByOthers) {
                 runningNanos = clock.getNanos();
             } else if (clock.getNanos() - runningNanos > STOPPED_TIMEOUT_NANOS) {
-                System.exit(ModelProtocol.STOPPED_STATUS);
+                ReplicaExit.exitProcess(ModelProtocol.STOPPED_STATUS, "");
             }
             releaseIdleCpus();
-            chargeCpuTime(BackgroundCpuBudget.readCpuNanos(pids));
-            if (++tickCount % ALLOWANCE_TICK_COUNT == 0) {
-                reduceAllowance();
-                checkMemoryFiles(pids);
-            }
+            chargeCpuTime(treeCpuNanos);
+            waitForNextSample(active, periodNanos);
         }
     }
 
-    /** Shared mappings are left out, because they may be those of the same files. */
-    private void checkMemoryFiles(List<Integer> pids) {
-        long fileBytes = MemoryFiles.sumAllocatedBytes(pids);
-        if (fileBytes > 0
-                && fileBytes + sumBytes(pids, "status", "RssAnon") > limitBytes + allowanceBytes
-                && fileBytes + sumBytes(pids, "smaps_rollup", "Pss_Anon") > limitBytes + allowanceBytes) {
-            System.exit(ModelProtocol.OUT_OF_MEMORY_STATUS);
+    /** Returns how much more memory the processes may use. */
+    private long sampleProcesses(List<Integer> pids) {
+        List<String> statuses = new ArrayList<>();
+        List<Integer> live = new ArrayList<>();
+        for (int child : pids) {
+            String status = ProcessTree.readFile(child, "status");
+            statuses.add(status);
+            if (isLive(status)) {
+                live.add(child);
+            } else if (child != process.pid()) {
+                Linux.reapChild(child);
+            }
         }
+        livePids = live;
+        long roomBytes = memory.measureRoomBytes(pids, statuses);
+        if (roomBytes < 0) {
+            ReplicaExit.exitProcess(
+                    ModelProtocol.OUT_OF_MEMORY_STATUS, "it had " + (memory.getUsedBytes() >> 20) + " MiB resident");
+        }
+        return roomBytes;
+    }
+
+    private static boolean isLive(String status) {
+        return !status.isEmpty() && !status.contains("\nState:\tZ");
+    }
+
+    private synchronized long selectPeriodNanos(long roomBytes, long sampleCpuNanos) {
+        long growthNanos = roomBytes / ProcessMemory.MAX_GROWTH_BYTES_PER_NANO / Math.max(1, requests.size());
+        return Math.clamp(
+                Math.max(growthNanos, SAMPLE_COST_DIVISOR * sampleCpuNanos), MIN_SAMPLE_PERIOD_NANOS, TICK_NANOS);
+    }
+
+    /** A request ends an idle wait, and is then sampled after {@code periodNanos}. */
+    private void waitForNextSample(boolean active, long periodNanos) {
+        if (!active && periodNanos < TICK_NANOS && beginIdleWait()) {
+            LockSupport.parkNanos(TICK_NANOS);
+            if (monitorIdle) {
+                monitorIdle = false;
+                return;
+            }
+        }
+        LockSupport.parkNanos(periodNanos);
+    }
+
+    private synchronized boolean beginIdleWait() {
+        monitorIdle = !requests.containsValue(true);
+        return monitorIdle;
     }
 
     private synchronized void chargeCpuTime(long cpuNanos) {
@@ -227,33 +244,34 @@ final class Program {
         }
     }
 
-    private static long sumBytes(List<Integer> pids, String fileName, String... fields) {
-        return pids.stream()
-                .map(child -> ProcessTree.readFile(child, fileName))
-                .mapToLong(text -> Stream.of(fields)
-                        .mapToLong(field -> ProcessTree.parseBytes(text, field))
-                        .sum())
-                .sum();
+    /** The program has answered that it is ready. */
+    void recordReadiness() {
+        permanentPids.addAll(listProcesses());
     }
 
-    private static long countLiveProcesses(List<Integer> pids) {
-        return pids.stream()
-                .map(child -> ProcessTree.readFile(child, "status"))
-                .filter(status -> !status.isEmpty() && !status.contains("\nState:\tZ"))
-                .count();
-    }
-
-    void recordLoad() {
-        processCount = countLiveProcesses(listProcesses());
-        requiredProcessCount.set(processCount);
+    /** The program has answered further calls, so a child for the connection of the first has had time to exit. */
+    void recordMetadata() {
+        livePids = listProcesses().stream()
+                .filter(child -> isLive(ProcessTree.readFile(child, "status")))
+                .toList();
+        recordResult();
     }
 
     void recordResult() {
-        requiredProcessCount.accumulateAndGet(processCount, Math::min);
+        permanentPids.retainAll(livePids);
     }
 
+    void beginServing() {
+        serving = true;
+    }
+
+    /** Compares counts, because a server may replace its processes. */
     boolean hasLostProcess() {
-        return processCount < requiredProcessCount.get();
+        return livePids.size() < permanentPids.size();
+    }
+
+    String describeOutput() {
+        return serving ? "" : output.describeTail();
     }
 
     synchronized boolean isRunnable() {
@@ -275,7 +293,10 @@ final class Program {
     void exitIfProgramEnds(Duration timeout) {
         try {
             if (process.waitFor(timeout)) {
-                System.exit(process.exitValue());
+                if (!serving) {
+                    output.waitForEnd();
+                }
+                ReplicaExit.exitProcess(process.exitValue(), describeOutput());
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

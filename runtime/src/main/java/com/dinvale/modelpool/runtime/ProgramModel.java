@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
@@ -50,30 +51,27 @@ final class ProgramModel implements Model {
         socket = Path.of("/proc/" + ThreadIds.getCurrent() + "/cwd")
                 .resolve(request.directory())
                 .resolve("model.sock");
+        Path homeDirectory = Files.createDirectory(request.directory().resolve("home"));
         program = new Program(
-                manifest,
-                Objects.requireNonNull(manifestFile.getParent()),
-                request.directory().resolve("home"),
-                socket,
-                request.slotCount(),
-                request.memoryBytes() + ModelProtocol.RUNTIME_HEADROOM_BYTES,
+                ProgramCommand.createBuilder(
+                        manifest, Objects.requireNonNull(manifestFile.getParent()), homeDirectory, socket, request),
+                homeDirectory,
                 archive.allowsOpenForWriting());
         modelPath =
                 "/v2/models/" + URLEncoder.encode(manifest.modelName(), UTF_8).replace("+", "%20");
-        while (!isReady()) {
-            LockSupport.parkNanos(READY_POLL_NANOS);
-        }
+        waitUntilReady();
+        program.recordReadiness();
         JsonObject server = getObject("/v2");
         binary = server.has("extensions")
                 && server.getAsJsonArray("extensions").contains(new JsonPrimitive("binary_tensor_data"));
         signature = InferenceMessages.parseSignature(getObject(modelPath));
-        program.recordLoad();
+        program.recordMetadata();
         readinessMonitor = new ReadinessMonitor(
                 program::isRunnable,
-                this::isReady,
+                () -> findUnreadyCause() == null,
                 () -> program.hasLostProcess() || !isListening(),
                 ReadinessMonitor.selectUnreadyTimeoutNanos(System.nanoTime() - startNanos),
-                () -> System.exit(ModelProtocol.UNREADY_STATUS));
+                () -> ReplicaExit.exitProcess(ModelProtocol.UNREADY_STATUS, ""));
     }
 
     private boolean isListening() {
@@ -84,16 +82,32 @@ final class ProgramModel implements Model {
         }
     }
 
-    private boolean isReady() {
+    /** Keeps the worker informed of the cause, for the message of a timeout. */
+    private void waitUntilReady() {
+        String reported = "";
+        for (String cause = findUnreadyCause(); cause != null; cause = findUnreadyCause()) {
+            String output = program.describeOutput();
+            String detail = output.isEmpty() ? cause : cause + "; " + output;
+            if (!detail.equals(reported)) {
+                reported = detail;
+                ReplicaExit.reportDetail(detail);
+            }
+            LockSupport.parkNanos(READY_POLL_NANOS);
+        }
+        ReplicaExit.reportDetail("");
+    }
+
+    /** Returns null if the program is ready. */
+    private @Nullable String findUnreadyCause() {
+        String call = "GET " + modelPath + "/ready";
         try (Arena arena = Arena.ofConfined();
                 HttpConnection connection = new HttpConnection(socket)) {
-            return connection
-                            .sendRequest("GET " + modelPath + "/ready", "", List.of(), arena)
-                            .status()
-                    == 200;
-        } catch (IOException expected) {
-            // The program does not listen yet.
-            return false;
+            int status = connection.sendRequest(call, "", List.of(), arena).status();
+            return status == 200 ? null : "the program answers " + call + " with status " + status;
+        } catch (IOException e) {
+            return isListening()
+                    ? "the program does not answer " + call + ": " + e.getMessage()
+                    : "the program does not listen on the Unix socket in $MODELPOOL_SOCKET";
         }
     }
 
@@ -114,6 +128,11 @@ final class ProgramModel implements Model {
     @Override
     public Signature getSignature() {
         return signature;
+    }
+
+    @Override
+    public void finishLoad() {
+        program.beginServing();
     }
 
     @Override

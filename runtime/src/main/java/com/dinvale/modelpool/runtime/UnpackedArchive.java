@@ -69,7 +69,8 @@ public final class UnpackedArchive {
     }
 
     /** {@code directory} must not exist. */
-    UnpackedArchive(Path archive, Path directory, long memoryBytes, boolean hasProgram) throws IOException {
+    UnpackedArchive(Path archive, Path directory, long memoryBytes, long lockableBytes, boolean hasProgram)
+            throws IOException {
         long neededBytes = 0;
         try (ZipFile zip = new ZipFile(archive.toFile())) {
             checkLimits(zip, memoryBytes);
@@ -88,7 +89,7 @@ public final class UnpackedArchive {
             protectFiles();
             writeDetection = WriteDetection.selectMethod(
                     directory.resolveSibling("write-probe"), hasProgram && Capabilities.canOverrideFileModes());
-            verifier = new ArchiveVerifier(this.directory, writeDetection, memoryBytes);
+            verifier = new ArchiveVerifier(this.directory, writeDetection, lockableBytes);
             checkContents(zip);
             verifier.beginLoad(!hasProgram);
         } catch (ZipException e) {

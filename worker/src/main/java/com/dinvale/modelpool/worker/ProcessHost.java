@@ -63,6 +63,11 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
             }
 
             @Override
+            public long getSizeBytes() {
+                return artifact.getSizeBytes();
+            }
+
+            @Override
             public long sampleProgress() {
                 return Objects.requireNonNull(lease.get()).sampleProgress();
             }

@@ -11,9 +11,7 @@ import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.runtime.ProcessTree;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.worker.WorkerFixture.Reply;
-import com.dinvale.modelpool.worker.process.CpuIsolation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -285,87 +283,78 @@ class ContainmentTest {
                 .contains("has 5000000 dimensions; the limit is 32");
     }
 
+    private CompletableFuture<Reply> sendTextCopies(long size) {
+        return worker.sendRequest(
+                "copies", Tensor.createBytes("text", "x".repeat(20).getBytes(UTF_8)), createShape(size));
+    }
+
+    private long readStatusBytes(String fieldName) {
+        return ProcessTree.parseBytes(
+                ProcessTree.readFile(worker.listProcesses().getFirst().pid(), "status"), fieldName);
+    }
+
     @Test
-    void operatorThatExhaustsTheMemoryFailsOnlyItsRequest() throws IOException {
-        worker.close();
-        // If the monitor is late, a compilation can end the process: journal/bugs/onnx-operator-exhausts-memory.md.
-        worker = new WorkerFixture(directory, 1, CpuIsolation.Mode.NICE, List.of("-Xint"), null);
+    void operatorsThatExhaustTheMemoryTogetherFailOnlyTheirRequests() throws IOException {
         worker.loadModel(WorkerFixture.createModel("copies", OnnxModels.writeTextCopies(directory.resolve("copies")))
                 .setRuntime("onnx")
                 .setMemoryBytes(32 << 20));
 
+        for (int count = 0; count < 20; count++) {
+            // Each has a tensor of 44 MiB, and then allocates as much again in strings.
+            assertThat(List.of(sendTextCopies(1200), sendTextCopies(1201)))
+                    .extracting(reply -> reply.join().message().getCompleted().getErrorMessage())
+                    .containsOnly("the request needs more than the model's memory of 32MiB");
+            assertThat(sendTextCopies(100).join().outputs()).hasSize(1);
+        }
+    }
+
+    @Test
+    void operatorIsStoppedLongBeforeItsEnd() throws IOException {
+        worker.loadModel(WorkerFixture.createModel("copies", OnnxModels.writeTextCopies(directory.resolve("copies")))
+                .setRuntime("onnx")
+                .setMemoryBytes(32 << 20));
+
+        // The strings would take 3.8 GiB.
         Reply reply = worker.sendRequest(
-                        "copies", Tensor.createBytes("text", "x".repeat(20).getBytes(UTF_8)), createShape(1600))
+                        "copies", Tensor.createBytes("text", "x".repeat(4096).getBytes(UTF_8)), createShape(1000))
                 .join();
 
         assertThat(reply.message().getCompleted().getErrorMessage())
                 .isEqualTo("the request needs more than the model's memory of 32MiB");
-    }
-
-    @Test
-    void operatorIsStoppedBeforeItReachesTheLimit() throws IOException {
-        // On busy CPUs the monitor can be late. An operator that is not stopped reaches the limit in every process.
-        long expectedBytes = 8 << 20;
-        long unusedBytes = 0;
-        for (int count = 0; count < 20 && unusedBytes < expectedBytes; count++) {
-            worker.close();
-            worker = new WorkerFixture(Files.createDirectory(directory.resolve("worker-" + count)), 1);
-            unusedBytes = measureUnusedBytesAtExhaustion();
-        }
-
-        assertThat(unusedBytes).isGreaterThanOrEqualTo(expectedBytes);
-    }
-
-    /** Returns how far an operator that needs too much memory has stayed below the limit, or 0 after a crash. */
-    private long measureUnusedBytesAtExhaustion() throws IOException {
-        worker.loadModel(WorkerFixture.createModel("copies", OnnxModels.writeTextCopies(directory.resolve("copies")))
-                .setRuntime("onnx")
-                .setMemoryBytes(32 << 20));
-        long pid = worker.listProcesses().getFirst().pid();
-        String status = ProcessTree.readFile(pid, "status");
-        long maxResidentBytes = ProcessTree.parseBytes(status, "VmRSS")
-                + readDataLimitBytes()
-                - ProcessTree.parseBytes(status, "VmData");
-
-        worker.sendRequest("copies", Tensor.createBytes("text", "x".repeat(20).getBytes(UTF_8)), createShape(1600))
-                .join();
-
-        long peakBytes = ProcessTree.parseBytes(ProcessTree.readFile(pid, "status"), "VmHWM");
-        return peakBytes == 0 ? 0 : maxResidentBytes - peakBytes;
+        assertThat(readStatusBytes("VmHWM")).isLessThan(512 << 20);
+        assertThat(readStatusBytes("RssAnon")).isLessThan(64 << 20);
     }
 
     @Test
     void freedTensorsDoNotCountTowardsTheMemoryLimit() throws IOException {
-        loadSquareModel(256 << 20);
-        Path process = Path.of("/proc/" + worker.listProcesses().getFirst().pid());
-        long initialKibibytes = Long.parseLong(readStatusField(process, "VmData"));
+        loadSquareModel(16 << 20);
 
-        for (int count = 0; count < 6; count++) {
-            assertThat(worker.sendRequest("square", createShape(1500)).join().outputs())
-                    .hasSize(1);
+        // Two requests of the largest size together have tensors of 61 MiB, within a limit of 80.
+        for (int size = 100; size <= 2000; size += 100) {
+            assertThat(List.of(
+                            worker.sendRequest("square", createShape(size)),
+                            worker.sendRequest("square", createShape(2000 - size / 2))))
+                    .allMatch(reply -> reply.join().outputs().size() == 1);
         }
-
-        assertThat(Long.parseLong(readStatusField(process, "VmData")) - initialKibibytes)
-                .isLessThan(16 << 10);
-    }
-
-    private long readDataLimitBytes() {
-        String limits = ProcessTree.readFile(worker.listProcesses().getFirst().pid(), "limits");
-        return Long.parseLong(limits.substring(limits.indexOf("Max data size")).split(" +", -1)[3]);
+        assertThat(worker.sendRequest("square", createShape(3000)).join().outputs())
+                .hasSize(1);
     }
 
     @Test
     void allowanceForInputsEndsWithThem() throws IOException {
         loadSquareModel(16 << 20);
-        long initialBytes = readDataLimitBytes();
-        int inputBytes = 32 << 20;
 
-        worker.sendRequest("square", Tensor.createBytes("unknown", new byte[inputBytes]))
+        Reply reply = worker.sendRequest("square", Tensor.createBytes("unknown", new byte[60 << 20]))
                 .join();
 
-        waitUntil("the limit to fall", () -> readDataLimitBytes() < initialBytes + inputBytes);
-        assertThat(worker.sendRequest("square", createShape(1000)).join().outputs())
-                .hasSize(1);
+        assertThat(reply.message().getCompleted().getStatus()).isEqualTo(Completed.Status.INVALID_INPUT);
+        // On the same thread, this request follows the release of that input.
+        assertThat(worker.sendRequest("square", createShape(4000))
+                        .join()
+                        .message()
+                        .getCompleted()
+                        .getErrorMessage())
+                .isEqualTo("the request needs more than the model's memory of 16MiB");
     }
 
     private long countPageFaults() throws IOException {
@@ -375,7 +364,6 @@ class ContainmentTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "onnx-tensors-remapped.md", message = "page faults per request")
     void largeTensorsReuseThePagesOfEarlierRequests() throws IOException {
         loadSquareModel(128 << 20);
         long minFaultCount = Long.MAX_VALUE;

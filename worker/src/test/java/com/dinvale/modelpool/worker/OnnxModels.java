@@ -44,6 +44,19 @@ final class OnnxModels {
                         12, encode(1, "y", 2, floats)));
     }
 
+    /** The model looks up the INT64 {@code index} in a table of more than {@code byteCount} bytes. */
+    static Path writeTable(Path file, int byteCount) throws IOException {
+        ByteString table = ByteString.copyFrom(new byte[byteCount + Float.BYTES]);
+        return writeModel(
+                file,
+                encode(
+                        1, encode(1, "table", 1, "index", 2, "value", 4, "Gather"),
+                        2, "table",
+                        5, encode(1, table.size() / Float.BYTES, 2, FLOAT, 8, "table", 9, table),
+                        11, encode(1, "index", 2, encode(1, encode(1, INT64))),
+                        12, encode(1, "value", 2, encode(1, encode(1, FLOAT)))));
+    }
+
     /** The model collects {@code count} rows of the INT64 {@code shape} in a loop, each in an allocation of its own. */
     static Path writeRowLoop(Path file) throws IOException {
         ByteString floats = encode(1, encode(1, FLOAT));

@@ -55,14 +55,69 @@ class ProgramLifecycleTest extends ProgramFixture {
                 .isEqualTo(Long.toString(worker.listProcesses().getFirst().pid()));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            python3 -m absent_module | exited with status 1: its output ends with: | No module named absent_module
+            absent-interpreter       | exited with status 127: its output ends with: | absent-interpreter
+            ./start.sh               | the script ./start.sh | CRLF line endings
+            """)
+    void failedLoadNamesItsCause(String command, String expectedFailure, String expectedCause) throws IOException {
+        worker.startLoad(
+                createModel("modelpool.json", createManifest(command), "start.sh", "#!/bin/sh\r\nsleep 9\r\n"));
+
+        assertThat(worker.waitForFailure().getMessage()).contains(expectedFailure, expectedCause);
+    }
+
+    private static String createManifest(String command) {
+        return "{\"protocol_version\": 1, \"command\": [\"%s\"]}".formatted(command.replace(" ", "\", \""));
+    }
+
     @Test
-    void programGetsAnAllowanceForItsInputs() throws IOException {
+    void loadTimeoutSaysThatNothingListensOnTheSocket() throws IOException {
+        worker.close();
+        worker = new WorkerFixture(directory, 1, Duration.ofSeconds(3));
+
+        worker.startLoad(createModel(
+                "modelpool.json", createManifest("./start.sh"), "start.sh", "#!/bin/sh\necho port 8080; sleep 600\n"));
+
+        assertThat(worker.waitForFailure().getMessage())
+                .endsWith("does not listen on the Unix socket in $MODELPOOL_SOCKET; its output ends with: port 8080");
+    }
+
+    @Test
+    void failureNamesTheFileThatTheProgramHasAddedButNoLongerQuotesItsOutput() throws IOException {
         loadProgram("");
-        long initialKibibytes = Long.parseLong(runCommand("ulimit -d").strip());
 
-        sendCommand(" ".repeat(1 << 20)).join();
+        sendCommand("echo payload >&2; chmod u+w data; touch data/cache").join();
 
-        assertThat(Long.parseLong(runCommand("ulimit -d").strip())).isGreaterThanOrEqualTo(initialKibibytes + 4096);
+        assertThat(worker.waitForFailure().getMessage())
+                .contains("'top/data/cache'")
+                .doesNotContain("payload");
+    }
+
+    @Test
+    void childrenForEndedConnectionsAreNoLostProcesses() throws Exception {
+        // The child of each connection outlives its response.
+        String source = Files.readString(Path.of("src/test/python/program.py"))
+                .replace("socketserver.ThreadingUnixStreamServer", "Server")
+                .replace("class Handler", """
+                        class Server(socketserver.ForkingMixIn, socketserver.UnixStreamServer):
+                            def finish_request(self, *arguments):
+                                super().finish_request(*arguments)
+                                if not os.path.exists(os.path.expanduser("~/unready")):
+                                    __import__("time").sleep(0.3)
+
+                        class Handler""");
+        worker.loadModel(createModel("modelpool.json", createManifest("python3 program.py"), "program.py", source));
+        for (int count = 0; count < 5; count++) {
+            assertThat(runCommand("sleep 0.1; printf served")).isEqualTo("served");
+        }
+
+        sendCommand("touch ~/unready; exit 1").join();
+        Thread.sleep(Duration.ofSeconds(6));
+
+        assertThat(worker.failures).isEmpty();
+        assertThat(runCommand("printf served")).isEqualTo("served");
     }
 
     @Test

@@ -1,25 +1,35 @@
 package com.dinvale.modelpool.worker;
 
 import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.testing.ExpectedFailure;
+import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ProgramResourcesTest extends ProgramFixture {
-    /** Gives an allowance of 7,812 KiB. */
-    private static final String LARGE_PADDING = " ".repeat(2_000_000);
+    /** With the runtime's headroom, the limit of {@link #createModel} is 128 MiB. */
+    private static final String TOUCH_COMMAND = "python3 -c 'import time; data = b\"x\" * (%d << 20); time.sleep(%d)'";
 
-    /** The program runs {@code prologue} first. Its allocator returns large blocks, and its thread stacks are small. */
+    /** The program runs {@code prologue} first. Its allocator returns large blocks. */
     private void loadWithPrologue(String prologue) throws IOException {
         worker.loadModel(createModel(
                         "modelpool.json",
@@ -27,37 +37,105 @@ class ProgramResourcesTest extends ProgramFixture {
                 {"protocol_version": 1, "command": ["python3", "program.py"],
                  "environment": {"MALLOC_MMAP_THRESHOLD_": "65536"}}""",
                         "program.py",
-                        "import json, os, threading, time\nthreading.stack_size(1 << 18)\n" + prologue + "\n"
+                        "import json, os, threading, time\n" + prologue + "\n"
                                 + Files.readString(Path.of("src/test/python/program.py")))
                 .setPriority(Priority.CRITICAL));
     }
 
-    private long readLimitKibibytes(String padding) {
-        return Long.parseLong(runCommand(padding + "ulimit -d").strip());
+    private void assertMemoryExceeded(String command) {
+        assertThat(sendCommand(command).join().message().getCompleted().getStatus())
+                .isEqualTo(Completed.Status.MODEL_FAILED);
+        assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.MEMORY_EXCEEDED);
     }
 
-    /** Returns what remains of the allowance for one large input. */
-    private long waitForReducedAllowanceKibibytes() {
-        long initialKibibytes = readLimitKibibytes("");
-        long raisedKibibytes = readLimitKibibytes(LARGE_PADDING);
-        waitUntil("the limit to fall", () -> readLimitKibibytes("") < raisedKibibytes);
-        return readLimitKibibytes("") - initialKibibytes;
+    @Test
+    void threadStacksAndOtherUntouchedMappingsDoNotCount() throws IOException {
+        loadWithPrologue("""
+                import mmap
+                buffer = mmap.mmap(-1, 1 << 30, flags=mmap.MAP_PRIVATE)
+                buffer[:32 << 20] = b"x" * (32 << 20)
+                for _ in range(64):
+                    threading.Thread(target=time.sleep, args=(1000,)).start()""");
+
+        assertThat(runCommand("printf served")).isEqualTo("served");
+        assertThat(worker.failures).isEmpty();
+    }
+
+    @Test
+    void javaProgramCollectsItsGarbageWithinTheDefaultMemory() throws IOException {
+        worker.loadModel(createModel(
+                        "modelpool.json", "{\"protocol_version\": 1, \"command\": [\"python3\", \"program.py\"]}",
+                        "program.py", Path.of("src/test/python/program.py"),
+                        "Garbage.java", """
+                        void main() {
+                            byte[][] blocks = new byte[500][];
+                            for (int count = 0; count < 30_000; count++) {
+                                blocks[count % blocks.length] = new byte[100_000];
+                            }
+                            IO.print("served");
+                        }""")
+                .setMemoryBytes(256 << 20));
+
+        assertThat(runCommand(System.getProperty("java.home") + "/bin/java Garbage.java"))
+                .isEqualTo("served");
+    }
+
+    @Test
+    void programIsKilledLongBeforeItHasTouchedAllItsPages() throws IOException {
+        loadProgram("");
+
+        assertMemoryExceeded(TOUCH_COMMAND.formatted(4096, 0));
+
+        Matcher message = Pattern.compile(
+                        "the program needs more than the model's memory of 64MiB: it had (\\d+) MiB resident")
+                .matcher(worker.waitForFailure().getMessage());
+        assertThat(message.matches()).as("%s", worker.failures).isTrue();
+        assertThat(Integer.parseInt(message.group(1))).isBetween(128, 1024);
+    }
+
+    @Test
+    void backgroundProcessIsLimitedBetweenRequests() throws IOException {
+        loadProgram("");
+
+        runCommand("(sleep 1; " + TOUCH_COMMAND.formatted(200, 100) + ") >/dev/null &");
+
+        assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.MEMORY_EXCEEDED);
+    }
+
+    /** The program has about 110 MiB. It ignores every element but the first, and 20 MiB of those give an allowance of 80. */
+    private void sendLargeInput(String prologue, String command) throws IOException {
+        loadWithPrologue("weights = b'x' * (100 << 20)\n" + prologue);
+        int elementCount = 21;
+        ByteBuffer data = ByteBuffer.allocate(elementCount << 20).order(ByteOrder.LITTLE_ENDIAN);
+        for (int index = 0; index < elementCount; index++) {
+            byte[] element = (index == 0 ? command : " ".repeat(1_000_000)).getBytes(UTF_8);
+            data.putInt(element.length).put(element);
+        }
+        Tensor input = new Tensor("BYTES", DataType.BYTES, new long[] {elementCount}, data.flip());
+        assertThat(worker.sendRequest("model", input)
+                        .join()
+                        .message()
+                        .getCompleted()
+                        .getStatus())
+                .isEqualTo(Completed.Status.INVALID_INPUT);
     }
 
     @Test
     void allowanceForInputsEndsWithThem() throws IOException {
-        loadWithPrologue("");
+        sendLargeInput("", TOUCH_COMMAND.formatted(40, 1) + "; exit 2");
+        runCommand("sleep 0.3");
 
-        assertThat(waitForReducedAllowanceKibibytes()).isLessThan(3 << 10);
+        assertMemoryExceeded(TOUCH_COMMAND.formatted(40, 20));
     }
 
     @Test
     void allowanceStillCoversWhatTheProgramHasRetained() throws IOException {
-        loadWithPrologue("""
+        sendLargeInput("""
                 retained, parse_json = [], json.loads
-                json.loads = lambda body: (len(body) > 1 << 20 and retained.append(body * 2), parse_json(body))[1]""");
+                json.loads = lambda body: (retained.append(body), parse_json(body), retained.append(body + b" "))[1]""", "exit 2");
 
-        assertThat(waitForReducedAllowanceKibibytes()).isGreaterThanOrEqualTo(2 * LARGE_PADDING.length() / 1024);
+        assertThat(runCommand("sleep 1; printf served")).isEqualTo("served");
+        assertThat(worker.failures).isEmpty();
     }
 
     @Test
@@ -74,8 +152,10 @@ class ProgramResourcesTest extends ProgramFixture {
     }
 
     @Test
-    @ExpectedFailure(journal = "memory-not-strict.md", message = "status beyond the memory limit")
     void memoryInClosedFilesCountsTowardsTheLimit() throws IOException {
+        assumeTrue(
+                Stream.of(new File("/proc/self/map_files").listFiles()).anyMatch(File::exists),
+                "needs CAP_CHECKPOINT_RESTORE");
         loadProgram("");
 
         Completed completed = sendCommand("""
@@ -87,6 +167,22 @@ class ProgramResourcesTest extends ProgramFixture {
                     libc.mmap(None, 1, 1, 1, descriptor, 0)
                     os.close(descriptor)
                 time.sleep(2)'""").join().message().getCompleted();
+
+        assertThat(completed.getStatus()).as("status beyond the memory limit").isEqualTo(Completed.Status.MODEL_FAILED);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "memory-not-strict.md", message = "status beyond the memory limit")
+    void memoryInFilesThatNoProcessHoldsCountsTowardsTheLimit() throws IOException {
+        loadProgram("");
+
+        Completed completed = sendCommand("""
+                python3 -c 'import os, tempfile, time
+                with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+                    for index in range(16):
+                        with open(f"{directory}/{index}", "w") as file:
+                            os.posix_fallocate(file.fileno(), 0, 10 << 20)
+                    time.sleep(1.5)'""").join().message().getCompleted();
 
         assertThat(completed.getStatus()).as("status beyond the memory limit").isEqualTo(Completed.Status.MODEL_FAILED);
     }

@@ -25,6 +25,7 @@ import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
 import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.worker.process.ArtifactImage;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
 import com.dinvale.modelpool.worker.process.ModelCommand;
 import com.dinvale.modelpool.worker.process.ModelProcesses;
@@ -58,6 +59,7 @@ final class WorkerFixture implements AutoCloseable {
     volatile boolean imageChanged;
     volatile boolean imageStalled;
     volatile ByteBuf lastInput;
+    volatile long availableBytes = 1L << 40;
     private final NodeLoop loop = new NodeLoop("worker");
     private final Path directory;
     private final ModelProcesses processes;
@@ -90,7 +92,8 @@ final class WorkerFixture implements AutoCloseable {
         this.directory = directory;
         isolation = new CpuIsolation(mode, slotCount, 0);
         ModelCommand command = new ModelCommand(directory.resolve("run"), slotCount, javaOptions, cacheDirectory);
-        processes = loop.callAndWait(() -> new ModelProcesses(loop, command, isolation, loadTimeout));
+        processes =
+                loop.callAndWait(() -> new ModelProcesses(loop, command, isolation, loadTimeout, () -> availableBytes));
         WorkerSpec spec = WorkerSpec.newBuilder()
                 .setSlotCount(slotCount)
                 .setMemoryBytes(64L << 30)
@@ -105,16 +108,28 @@ final class WorkerFixture implements AutoCloseable {
                 "worker",
                 spec,
                 loop,
-                (model, artifact, replicaClass, events) -> processes.createProcess(
-                        model,
-                        events,
-                        () -> imageStalled
-                                ? new CompletableFuture<>()
-                                : CompletableFuture.completedFuture(
-                                        new VerifiedImage(Path.of(artifact.getDigest()), () -> !imageChanged))),
+                (model, artifact, replicaClass, events) ->
+                        processes.createProcess(model, events, createImage(artifact)),
                 GatewaySession.PAYLOADS,
                 leader));
         session = loop.callAndWait(() -> core.getEndpoint().openSession(this::onMessage));
+    }
+
+    private ArtifactImage createImage(ApprovedArtifact artifact) {
+        return new ArtifactImage() {
+            @Override
+            public CompletableFuture<VerifiedImage> loadImage() {
+                return imageStalled
+                        ? new CompletableFuture<>()
+                        : CompletableFuture.completedFuture(
+                                new VerifiedImage(Path.of(artifact.getDigest()), () -> !imageChanged));
+            }
+
+            @Override
+            public long getSizeBytes() {
+                return artifact.getSizeBytes();
+            }
+        };
     }
 
     static void waitUntil(String description, BooleanSupplier condition) {

@@ -8,6 +8,11 @@ public interface ArtifactImage {
     /** Called once, when the replica's memory is reserved. The future completes on the worker's loop. */
     CompletableFuture<VerifiedImage> loadImage();
 
+    /** Returns the size that the policy gives, or 0. */
+    default long getSizeBytes() {
+        return 0;
+    }
+
     /** The process has loaded, and no longer needs the path. */
     default void releaseImage() {}
 

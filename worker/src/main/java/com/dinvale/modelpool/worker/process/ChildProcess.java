@@ -36,6 +36,11 @@ final class ChildProcess {
     /** The last field of {@code /proc/PID/stat} is the status for {@code waitpid}. */
     private static final String CRASH_STAT_SUFFIX = " " + (JVM_CRASH_STATUS << Byte.SIZE) + "\n";
 
+    private static final int BULK_OOM_SCORE = 1000;
+
+    /** The kernel adds a process's share of the memory in thousandths, which for one model is at most 750. */
+    private static final int STANDARD_OOM_SCORE = 750;
+
     /** Receives the end of the process, exactly once. */
     interface ExitListener {
         /** {@code kind} is null for a crash. */
@@ -50,10 +55,8 @@ final class ChildProcess {
     /** The processes of the program at the last tick, in case the model process dies first. Confined to the launcher. */
     private final Map<Integer, ProcessHandle> descendants = new HashMap<>();
 
-    /** Confined to the launcher. */
     private final ProgramPeak programPeak = new ProgramPeak();
 
-    private volatile long descendantPeakBytes;
     private @Nullable Process process;
     private boolean killed;
 
@@ -121,7 +124,8 @@ final class ChildProcess {
                 listener.onExit(
                         ReplicaFailure.Kind.MEMORY_EXCEEDED,
                         ReplicaCrash.Cause.EXIT,
-                        MemoryLimit.describeExcess("the program", model.getMemoryBytes()));
+                        ReplicaMemory.describeExcess(
+                                hasProgram ? "the program" : "the model process", model.getMemoryBytes()));
             case ModelProtocol.STOPPED_STATUS ->
                 listener.onExit(
                         ReplicaFailure.Kind.HUNG, ReplicaCrash.Cause.EXTERNAL, "the program is stopped by a signal");
@@ -177,8 +181,8 @@ final class ChildProcess {
         return process == null || !process.isAlive() ? "" : ProcessTree.readFile(process.pid(), "status");
     }
 
-    /** Returns the peak memory of the program's processes at the previous call, and samples them again. */
-    long sampleDescendants() {
+    /** Returns the memory of the program's processes at the previous call, and samples them again. */
+    ProgramPeak sampleDescendants() {
         Process child = process;
         if (hasProgram && child != null) {
             context.launcher().execute(() -> {
@@ -186,10 +190,10 @@ final class ChildProcess {
                 descendants.values().removeIf(descendant -> !descendant.isAlive());
                 pids.forEach(pid -> descendants.computeIfAbsent(
                         pid, key -> ProcessHandle.of(key).orElse(null)));
-                descendantPeakBytes = programPeak.samplePeakBytes(pids);
+                programPeak.sampleProcesses(pids);
             });
         }
-        return descendantPeakBytes;
+        return programPeak;
     }
 
     CompletableFuture<SchedulerSample> sampleScheduler() {
@@ -224,10 +228,22 @@ final class ChildProcess {
                     model.getName());
         }
         try {
-            MemoryLimit.setOomScore(pid, priority);
+            setOomScore(pid, priority);
         } catch (IOException e) {
             LOG.debug("cannot set oom_score_adj of model {}", model.getName(), e);
         }
+    }
+
+    /** Makes the kernel kill bulk models first if the machine runs out of memory, and critical ones last. */
+    private static void setOomScore(long pid, Priority priority) throws IOException {
+        int workerScore = Integer.parseInt(
+                Files.readString(Path.of("/proc/self/oom_score_adj")).strip());
+        int score = switch (priority) {
+            case CRITICAL -> workerScore;
+            case BULK -> BULK_OOM_SCORE;
+            default -> Math.max(workerScore, STANDARD_OOM_SCORE);
+        };
+        Files.writeString(Path.of("/proc/" + pid + "/oom_score_adj"), Integer.toString(score));
     }
 
     /** Binds every thread but {@code excludedThreadIds} to {@code slots}, and then runs {@code onDone} on the loop. */

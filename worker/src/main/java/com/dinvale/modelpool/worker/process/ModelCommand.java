@@ -4,7 +4,6 @@ import ai.onnxruntime.OrtException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.runtime.ModelMain;
-import com.dinvale.modelpool.runtime.ModelProtocol;
 import com.dinvale.modelpool.runtime.ModelRuntime;
 import com.google.gson.stream.JsonReader;
 import java.io.File;
@@ -54,11 +53,8 @@ public final class ModelCommand {
      */
     private static final long C2_MIN_MEMORY_BYTES = 32 << 20;
 
-    /** A tensor above this part of the memory gets its own mapping: journal/bugs/onnx-heap-fragmentation.md. */
-    private static final int MMAP_THRESHOLD_DIVISOR = 64;
-
-    /** The largest threshold that glibc accepts. */
-    private static final long MAX_MMAP_THRESHOLD_BYTES = 32 << 20;
+    /** glibc would raise this up to 32 MiB, and keep twice that free in each arena, where it cannot be released. */
+    private static final long MMAP_THRESHOLD_BYTES = 1 << 20;
 
     private static final List<String> C1_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
     private static final List<String> C2_OPTIONS = List.of(
@@ -115,10 +111,6 @@ public final class ModelCommand {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JVM_OPTIONS);
         command.addAll(selectCompilerOptions(runtime, memoryBytes));
-        if (runtime == ModelRuntime.ONNX) {
-            // The JVM exits if it cannot expand its code cache while an operator holds all memory. No page is touched.
-            command.add("-XX:InitialCodeCacheSize=16m");
-        }
         if (cacheDirectory != null && Files.exists(getCacheFile(cacheDirectory))) {
             command.add("-XX:AOTCache=" + getCacheFile(cacheDirectory));
         }
@@ -135,14 +127,12 @@ public final class ModelCommand {
                 new ProcessBuilder(command).directory(workingDirectory.toFile()).redirectInput(new File("/dev/null"));
         builder.environment().clear();
         builder.environment().put("LC_ALL", "C.UTF-8");
-        builder.environment().put("MALLOC_ARENA_MAX", "1");
+        // ONNX Runtime allocates in every operator, so its slots would wait for the lock of one arena.
+        builder.environment().put("MALLOC_ARENA_MAX", runtime == ModelRuntime.ONNX ? Integer.toString(slotCount) : "1");
         builder.environment().put("ORT_DISABLE_TELEMETRY", "1");
         if (runtime == ModelRuntime.ONNX) {
-            long thresholdBytes = Math.min(
-                    (memoryBytes + ModelProtocol.RUNTIME_HEADROOM_BYTES) / MMAP_THRESHOLD_DIVISOR,
-                    MAX_MMAP_THRESHOLD_BYTES);
-            builder.environment().put("MALLOC_MMAP_THRESHOLD_", Long.toString(thresholdBytes));
-            builder.environment().put("MALLOC_TRIM_THRESHOLD_", Long.toString(2 * thresholdBytes));
+            builder.environment().put("MALLOC_MMAP_THRESHOLD_", Long.toString(MMAP_THRESHOLD_BYTES));
+            builder.environment().put("MALLOC_TRIM_THRESHOLD_", Long.toString(2 * MMAP_THRESHOLD_BYTES));
         }
         if (runtime == ModelRuntime.PROCESS) {
             builder.environment().put("PATH", System.getenv().getOrDefault("PATH", "/usr/bin:/bin"));

@@ -57,6 +57,11 @@ final class ModelConnection extends ByteToMessageDecoder {
         channel.writeAndFlush(body, channel.voidPromise());
     }
 
+    /** Runs {@code action} once every frame has been delivered, which is after the connection has closed. */
+    void runAfterClose(Runnable action) {
+        channel.closeFuture().addListener(_ -> channel.eventLoop().execute(action));
+    }
+
     void close() {
         channel.close();
     }

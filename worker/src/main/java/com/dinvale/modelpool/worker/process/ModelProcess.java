@@ -40,7 +40,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
 
     /** The states follow in this order, and each may go to {@code STOPPED}. */
     private enum State {
-        /** The replica's memory is not reserved yet. */
+        /** The memory of the replica, or that of its load, is not reserved yet. */
         CREATED,
         /** The process starts and connects while its artifact is fetched and copied to memory. */
         STARTING,
@@ -53,7 +53,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private final ReplicaHost.Events events;
     private final ArtifactImage image;
     private final long memoryBytes;
-    private final long jvmReserveBytes;
+    private final ReplicaMemory memory;
     private final ChildProcess child;
     private final ProgressClock progressClock;
     private final ProgressClock.Timeout loadTimeout;
@@ -64,7 +64,6 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private BitSet exclusiveSlots = new BitSet();
     private @Nullable ModelConnection control;
     private @Nullable VerifiedImage artifact;
-    private @Nullable MemoryLimit memoryLimit;
     private @Nullable RequestRunner runner;
     private final long createdNanos;
     /** The least {@code memory} with which the archive may be unpacked. */
@@ -74,6 +73,9 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private long connectedNanos;
     private long handOverNanos;
     private long stoppedNanos;
+
+    /** What the process has last said about a failure that may follow. */
+    private String failureDetail = "";
 
     private long artifactProgress;
     private long stalledNanos;
@@ -85,7 +87,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         this.events = events;
         this.image = image;
         memoryBytes = model.getMemoryBytes();
-        jvmReserveBytes = model.getRuntime().equals("onnx") ? ModelProtocol.JVM_RESERVE_BYTES : 0;
+        memory = new ReplicaMemory(model, image.getSizeBytes());
         createdNanos = context.loop().getNanos();
         child = new ChildProcess(context, model, launchId);
         progressClock = new ProgressClock(child::sampleScheduler);
@@ -103,12 +105,20 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
 
     @Override
     public void startProcess() {
+        context.reservations().requestLoad(memory, model.getPriority(), this::onLoadGranted);
+    }
+
+    private void onLoadGranted() {
+        if (state != State.CREATED) {
+            return;
+        }
+        if (!memory.canStartLoad()) {
+            context.loop().execute(this::reportExcessMemory);
+            return;
+        }
         state = State.STARTING;
         reservedNanos = context.loop().getNanos();
-        child.startProcess(model.getPriority(), this::onSpawned, (kind, cause, message) -> {
-            reportFailure(kind == null ? getCrashKind() : kind, cause, message);
-            finishExit();
-        });
+        child.startProcess(model.getPriority(), this::onSpawned, this::onExit);
         image.loadImage().whenCompleteAsync(this::onImageLoaded, context.loop());
     }
 
@@ -117,7 +127,28 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         onStartProgress();
     }
 
+    private void onExit(ReplicaFailure.@Nullable Kind kind, ReplicaCrash.Cause cause, String message) {
+        Runnable report = () -> {
+            if (kind == ReplicaFailure.Kind.MEMORY_EXCEEDED && memory.isLoadLimited()) {
+                reportExcessMemory();
+            } else {
+                reportFailure(kind == null ? getCrashKind() : kind, cause, addDetail(message));
+            }
+            finishExit();
+        };
+        if (control == null) {
+            report.run();
+        } else {
+            control.runAfterClose(report);
+        }
+    }
+
+    private String addDetail(String message) {
+        return failureDetail.isEmpty() ? message : message + ": " + failureDetail;
+    }
+
     private void finishExit() {
+        context.reservations().removeReservation(memory);
         exit.complete(null);
         events.onExited();
     }
@@ -169,17 +200,20 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private void sendLoad(ModelConnection connection, Path file) {
         state = State.LOADING;
         try {
-            long artifactBytes = Files.size(file);
-            if (!MemoryLimit.fitsArtifact(memoryBytes, artifactBytes)) {
-                reportExcessMemory();
+            if (!memory.fitsArtifact(Files.size(file))) {
+                reportFailure(ReplicaFailure.Kind.MEMORY_EXCEEDED, memory.describeExcess("the load"));
                 return;
             }
-            memoryLimit = new MemoryLimit(child.getPid(), memoryBytes, artifactBytes);
         } catch (IOException e) {
             reportFailure(ReplicaFailure.Kind.LOAD_FAILED, "cannot read the artifact: " + e.getMessage());
             return;
         }
-        ByteBuf request = Unpooled.buffer().writeLong(handOverNanos).writeLong(memoryBytes);
+        memory.beginLoad(child.readStatus());
+        ByteBuf request = Unpooled.buffer()
+                .writeLong(handOverNanos)
+                .writeLong(memoryBytes)
+                .writeLong(memory.getLoadLimitBytes())
+                .writeLong(memory.getLockableBytes());
         connection.writeFrame(
                 ModelProtocol.LOAD,
                 request.writeBytes(file.toAbsolutePath().toString().getBytes(UTF_8)));
@@ -199,6 +233,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         switch (kind) {
             case ModelProtocol.PROBE -> getRunner().onProbeReply(body);
             case ModelProtocol.LOADED -> onLoaded(connection, body);
+            case ModelProtocol.DETAIL -> failureDetail = body.toString(UTF_8);
             case ModelProtocol.OUT_OF_MEMORY -> reportExcessMemory();
             case ModelProtocol.DISK_FULL -> {
                 long neededBytes = body.readLong();
@@ -226,10 +261,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         if (reportChangedArtifact()) {
             return;
         }
-        if (!Objects.requireNonNull(memoryLimit).finishLoad(jvmReserveBytes, archiveBytes)) {
-            reportExcessMemory();
-            return;
-        }
+        memory.finishLoad(archiveBytes);
         state = State.READY;
         LOG.info(
                 "replica of {} is ready after {} ms: memory reserved after {}, process started after {}, artifact"
@@ -240,8 +272,9 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
                 getAgeMillis(connectedNanos),
                 getAgeMillis(handOverNanos));
         image.releaseImage();
+        context.loop().execute(context.reservations()::grantWaitingLoads);
         runner = new RequestRunner(
-                context, connection, threads, child.createThrottle(), memoryLimit, suspension, progressClock);
+                context, connection, threads, child.createThrottle(), memory, suspension, progressClock);
         runner.setDeadlineNanos(model.getDeadlineNanos());
         child.setPriority(model.getPriority(), CpuRank.selectServingRank(model.getPriority()));
         context.affinityUpdater().run();
@@ -367,17 +400,19 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
             return;
         }
         String status = child.readStatus();
-        long programBytes = child.sampleDescendants();
-        if (state == State.READY && memoryLimit != null) {
-            events.onMemoryPeak(Math.max(minMemoryBytes, Math.max(programBytes, memoryLimit.parsePeakBytes(status))));
+        ProgramPeak program = child.sampleDescendants();
+        memory.recordUsage(status, program.getAnonymousBytes());
+        if (state == State.READY) {
+            events.onMemoryPeak(
+                    Math.max(minMemoryBytes, Math.max(program.getPeakBytes(), memory.parsePeakBytes(status))));
         }
         stoppedNanos = ProcessTree.isStopped(status) ? stoppedNanos + elapsedNanos : 0;
         String cause = runner == null ? null : runner.checkRequests();
         if (stoppedNanos > LIMITS.stoppedTimeoutNanos()) {
             cause = "the model process is stopped by a signal";
         } else if (runner == null && artifact != null && loadTimeout.countTick(LIMITS.loadTimeoutFactor())) {
-            cause = "the load has not finished within --load-timeout of "
-                    + context.loadTimeout().toSeconds() + " s";
+            cause = addDetail("the load has not finished within --load-timeout of "
+                    + context.loadTimeout().toSeconds() + " s");
         }
         if (cause != null) {
             reportFailure(ReplicaFailure.Kind.HUNG, cause);
@@ -410,7 +445,12 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     }
 
     private void reportExcessMemory() {
-        reportFailure(ReplicaFailure.Kind.MEMORY_EXCEEDED, MemoryLimit.describeExcess("the load", memoryBytes));
+        if (memory.isLoadLimited()) {
+            // Another worker may have the memory.
+            reportFailure(ReplicaFailure.Kind.REJECTED, memory.describeLoadLimit());
+        } else {
+            reportFailure(ReplicaFailure.Kind.MEMORY_EXCEEDED, memory.describeExcess("the load"));
+        }
     }
 
     private ReplicaFailure.Kind getCrashKind() {

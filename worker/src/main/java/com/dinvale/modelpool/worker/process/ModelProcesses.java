@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 
 /** The model processes of one worker, and the Unix socket to which they connect. Confined to the worker's loop. */
 public final class ModelProcesses implements AutoCloseable {
@@ -45,6 +46,16 @@ public final class ModelProcesses implements AutoCloseable {
     private long nextLaunchId = 1;
 
     public ModelProcesses(NodeLoop loop, ModelCommand command, CpuIsolation isolation, Duration loadTimeout) {
+        this(loop, command, isolation, loadTimeout, new AvailableMemory(Path.of("/")));
+    }
+
+    /** {@code availableMemory} is as {@link AvailableMemory}. */
+    public ModelProcesses(
+            NodeLoop loop,
+            ModelCommand command,
+            CpuIsolation isolation,
+            Duration loadTimeout,
+            LongSupplier availableMemory) {
         this.loop = loop;
         this.command = command;
         this.isolation = isolation;
@@ -56,7 +67,14 @@ public final class ModelProcesses implements AutoCloseable {
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             directoryDescriptor = Linux.openReadOnly(directory);
             context = new ProcessContext(
-                    loop, launcher, command, isolation, new ProcessLog(), loadTimeout, this::updateAffinities);
+                    loop,
+                    launcher,
+                    command,
+                    isolation,
+                    new ProcessLog(),
+                    new LoadReservations(availableMemory),
+                    loadTimeout,
+                    this::updateAffinities);
         } catch (IOException e) {
             throw new OperationFailedException("cannot create directory " + directory + ": " + e, e);
         }
@@ -71,6 +89,7 @@ public final class ModelProcesses implements AutoCloseable {
     /** Runs one tick of the watchdog, which counts as {@code elapsedNanos}. */
     public void checkProcesses(long elapsedNanos) {
         List.copyOf(processesByLaunchId.values()).forEach(process -> process.checkHealth(elapsedNanos));
+        context.reservations().grantWaitingLoads();
     }
 
     private Channel listen(String socketPath) {

@@ -16,5 +16,6 @@ record ProcessContext(
         ModelCommand command,
         CpuIsolation isolation,
         ProcessLog log,
+        LoadReservations reservations,
         Duration loadTimeout,
         Runnable affinityUpdater) {}

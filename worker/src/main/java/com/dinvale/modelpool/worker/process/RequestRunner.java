@@ -39,7 +39,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private final ModelConnection control;
     private final List<RequestThread> threads;
     private final ProcessThrottle throttle;
-    private final MemoryLimit memoryLimit;
+    private final ReplicaMemory memory;
     private final Suspension suspension;
     private final ProgressClock progressClock;
     private final List<Request> requests = new ArrayList<>();
@@ -57,14 +57,14 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             ModelConnection control,
             List<RequestThread> threads,
             ProcessThrottle throttle,
-            MemoryLimit memoryLimit,
+            ReplicaMemory memory,
             Suspension suspension,
             ProgressClock progressClock) {
         this.context = context;
         this.control = control;
         this.threads = threads;
         this.throttle = throttle;
-        this.memoryLimit = memoryLimit;
+        this.memory = memory;
         this.suspension = suspension;
         this.progressClock = progressClock;
     }
@@ -84,7 +84,6 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         }
         ByteBuf input = inputs.getFirst();
         RequestInput heldInput = new RequestInput(input);
-        long inputBytes = heldInput.byteCount;
         for (int index = 0; index < requests.size(); index++) {
             Request other = requests.get(index);
             if (other.isRepeatedBy(heldInput)) {
@@ -100,9 +99,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
                                                 "a request with the same inputs has exceeded the deadline and is still running")),
                                 time));
             }
-            inputBytes += other.input.byteCount;
         }
-        memoryLimit.allowInputs(inputBytes);
         Request request = new Request(findIdleThread(slotIndexes), heldInput, completion);
         requests.add(request);
         request.setRunning(slotIndexes);
@@ -178,7 +175,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
                         null,
                         kind == ModelProtocol.OUTPUTS_TOO_LARGE);
             case ModelProtocol.OUT_OF_MEMORY ->
-                RequestOutcome.ofError(Completed.Status.MODEL_FAILED, memoryLimit.describeExcess("the request"));
+                RequestOutcome.ofError(Completed.Status.MODEL_FAILED, memory.describeExcess("the request"));
             default -> RequestOutcome.ofError(Completed.Status.MODEL_FAILED, body.toString(UTF_8));
         };
     }
@@ -270,8 +267,6 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     /** Runs once per tick of the watchdog, unless the process is suspended. Returns why it is hung, if it is. */
     @Nullable
     String checkRequests() {
-        memoryLimit.reduceAllowance(
-                requests.stream().mapToLong(request -> request.input.byteCount).sum());
         for (Request request : requests) {
             if (request.timeout != null && request.running && request.timeout.countTick()) {
                 long overdueCount = requests.stream().filter(Request::isOverdue).count();

@@ -1,0 +1,78 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The command line and the environment of a model's program. */
+final class ProgramCommand {
+    /** The kernel reads no more of a script's first line. */
+    private static final int MAX_INTERPRETER_LINE_BYTES = 256;
+
+    private ProgramCommand() {}
+
+    static ProcessBuilder createBuilder(
+            ProgramManifest manifest, Path workingDirectory, Path homeDirectory, Path socket, LoadRequest request)
+            throws IOException {
+        checkLineEnding(workingDirectory, manifest.command().getFirst());
+        // env comes first, because it would take a program whose path contains "=" for a variable.
+        List<String> command = new ArrayList<>(
+                List.of("/usr/bin/env", "--default-signal", findSetpriv(), "--pdeathsig", "KILL", "--"));
+        command.addAll(manifest.command());
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(workingDirectory.toFile())
+                .redirectErrorStream(true)
+                .redirectInput(new File("/dev/null"));
+        Map<String, String> environment = builder.environment();
+        String home = homeDirectory.toAbsolutePath().toString();
+        environment.putAll(
+                Map.of("HOME", home, "TMPDIR", home, "PYTHONDONTWRITEBYTECODE", "1", "PYTHONUNBUFFERED", "1"));
+        // A request has one slot, so more threads would only take turns.
+        environment.putAll(Map.of("OMP_NUM_THREADS", "1", "OPENBLAS_NUM_THREADS", "1"));
+        environment.putAll(manifest.environment());
+        // A JVM would fill a heap of a quarter of the machine with garbage. A later option, or -Xmx, takes precedence.
+        environment.merge(
+                "JAVA_TOOL_OPTIONS",
+                "-XX:ErgoHeapSizeLimit=" + request.memoryBytes() / 4 * 3,
+                (own, added) -> added + " " + own);
+        environment.put("MODELPOOL_MEMORY_BYTES", Long.toString(request.memoryBytes()));
+        environment.put("MODELPOOL_SOCKET", socket.toString());
+        environment.put("MODELPOOL_SLOTS", Integer.toString(request.slotCount()));
+        return builder;
+    }
+
+    /** The kernel would look for an interpreter whose name ends with a carriage return, and report a missing file. */
+    private static void checkLineEnding(Path workingDirectory, String executable) throws IOException {
+        Path file = workingDirectory.resolve(executable);
+        if (!executable.contains("/") || !Files.isRegularFile(file) || !Files.isReadable(file)) {
+            return;
+        }
+        try (InputStream input = Files.newInputStream(file)) {
+            String firstLine = new String(input.readNBytes(MAX_INTERPRETER_LINE_BYTES), ISO_8859_1).split("\n", -1)[0];
+            if (firstLine.startsWith("#!") && firstLine.endsWith("\r")) {
+                throw new InvalidInputException(
+                        "the script " + executable + " has CRLF line endings; Linux runs a script only with LF");
+            }
+        }
+    }
+
+    /** Searches the worker's {@code PATH}, because the manifest may replace the one that {@code env} searches. */
+    private static String findSetpriv() throws IOException {
+        for (String directory :
+                System.getenv().getOrDefault("PATH", "/usr/bin:/bin").split(":", -1)) {
+            Path file = Path.of(directory, "setpriv");
+            if (Files.isExecutable(file)) {
+                return file.toAbsolutePath().toString();
+            }
+        }
+        throw new IOException("setpriv is not in the worker's PATH");
+    }
+}

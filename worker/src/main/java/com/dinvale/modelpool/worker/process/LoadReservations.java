@@ -1,0 +1,79 @@
+package com.dinvale.modelpool.worker.process;
+
+import com.dinvale.modelpool.api.proto.Priority;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * Starts a load only when its peak fits the memory that the worker really has, beside all that the other replicas may
+ * still take. A load waits for earlier ones; if it does not fit after those, it is limited to what is left. In a container,
+ * the kernel would otherwise kill every replica at once. Confined to the worker's loop.
+ */
+final class LoadReservations {
+    /** For the worker's own buffers. */
+    private static final long SPARE_BYTES = 32 << 20;
+
+    private static final List<Priority> PRIORITY_ORDER = List.of(Priority.CRITICAL, Priority.STANDARD, Priority.BULK);
+
+    /** A replica's memory. */
+    interface Reservation {
+        /** Returns how much the replica may still add to what it has resident. */
+        long getUnusedBytes();
+
+        boolean isLoading();
+
+        long getLoadPeakBytes();
+
+        /** Offers {@code unreservedBytes} of the {@code freeBytes} that nothing has resident. */
+        void grantLoad(long unreservedBytes, long freeBytes);
+    }
+
+    private record Waiting(Priority priority, Runnable startAction) {}
+
+    private final LongSupplier availableMemory;
+    private final List<Reservation> granted = new ArrayList<>();
+    private final Map<Reservation, Waiting> waiting = new LinkedHashMap<>();
+
+    LoadReservations(LongSupplier availableMemory) {
+        this.availableMemory = availableMemory;
+    }
+
+    /** {@code startAction} follows the grant, which may be during this call. */
+    void requestLoad(Reservation reservation, Priority priority, Runnable startAction) {
+        waiting.put(reservation, new Waiting(priority, startAction));
+        grantWaitingLoads();
+    }
+
+    /** The replica's process has exited, or will not start. */
+    void removeReservation(Reservation reservation) {
+        waiting.remove(reservation);
+        granted.remove(reservation);
+        grantWaitingLoads();
+    }
+
+    /** Must follow the end of a load. No load overtakes an earlier one of its priority, or one of a higher priority. */
+    void grantWaitingLoads() {
+        while (!waiting.isEmpty()) {
+            Map.Entry<Reservation, Waiting> next = waiting.entrySet().stream()
+                    .min(Comparator.comparingInt(entry -> PRIORITY_ORDER.indexOf(entry.getValue().priority)))
+                    .orElseThrow();
+            Reservation reservation = next.getKey();
+            Runnable startAction = next.getValue().startAction;
+            long freeBytes = availableMemory.getAsLong() - SPARE_BYTES;
+            long unreservedBytes = freeBytes
+                    - granted.stream().mapToLong(Reservation::getUnusedBytes).sum();
+            if (unreservedBytes < reservation.getLoadPeakBytes()
+                    && granted.stream().anyMatch(Reservation::isLoading)) {
+                return;
+            }
+            waiting.remove(reservation);
+            granted.add(reservation);
+            reservation.grantLoad(unreservedBytes, freeBytes);
+            startAction.run();
+        }
+    }
+}
