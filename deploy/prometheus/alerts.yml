@@ -86,6 +86,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} does not answer.'
+      - alert: ModelpoolStoreIncomplete
+        expr: modelpool_store_missing_artifacts > 0 or modelpool_store_unreachable_peers > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Store {{ $labels.instance }} lacks artifacts that another has, or cannot reach another.'
       - alert: ModelpoolCertificateExpiring
         expr: min by (job) (modelpool_tls_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
         labels: {severity: warning}

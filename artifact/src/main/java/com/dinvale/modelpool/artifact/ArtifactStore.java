@@ -2,8 +2,6 @@ package com.dinvale.modelpool.artifact;
 
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +18,7 @@ import java.util.stream.Gatherers;
 public interface ArtifactStore extends AutoCloseable {
     int CONCURRENT_TRANSFERS = 16;
 
-    /** Returns once the file is durable in the store. Pushing it again replaces a damaged copy. */
+    /** Returns once the file is durable in the store, or in a majority of several. Pushing it again replaces a damaged copy. */
     ApprovedArtifact pushFile(Path file);
 
     /** Pushes several files at a time, and returns their artifacts in the order of {@code files}. */
@@ -75,27 +73,11 @@ public interface ArtifactStore extends AutoCloseable {
         return Optional.empty();
     }
 
-    ChunkManifest readManifest(String digest);
-
-    /** Returns the stored bytes, unverified. */
-    InputStream openContent(String digest);
-
-    /** Reads the whole artifact, and throws unless its content and its manifest both match {@code digest}. */
-    default void verifyArtifact(String digest) {
-        ApprovedArtifact recorded = readManifest(digest).getArtifact();
-        try (InputStream content = openContent(digest)) {
-            ApprovedArtifact actual = ManifestBuilder.computeManifest(content, recorded.getSizeBytes())
-                    .getArtifact();
-            if (!actual.getDigest().equals(digest)) {
-                throw new OperationFailedException("the stored content has digest " + actual.getDigest());
-            }
-            if (!actual.equals(recorded)) {
-                throw new OperationFailedException("the stored chunk manifest does not match the content");
-            }
-        } catch (IOException e) {
-            throw new OperationFailedException("cannot read the stored content: " + e.getMessage(), e);
-        }
-    }
+    /**
+     * Reads every copy of the artifact that can be reached, and throws if one is damaged or too few exist. Returns a warning
+     * for each store that is unreachable or has yet to get its copy.
+     */
+    List<String> verifyArtifact(String digest);
 
     @Override
     void close();

@@ -2,6 +2,8 @@ package com.dinvale.modelpool.artifact;
 
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -36,6 +38,22 @@ public final class ManifestBuilder {
             builder.addBytes(ByteBuffer.wrap(buffer, 0, count));
         }
         return builder.buildManifest();
+    }
+
+    /** Reads and closes {@code content}, and throws {@link OperationFailedException} unless {@code recorded} describes it. */
+    public static void verifyContent(InputStream content, ApprovedArtifact recorded) {
+        try (content) {
+            ApprovedArtifact actual =
+                    computeManifest(content, recorded.getSizeBytes()).getArtifact();
+            if (!actual.getDigest().equals(recorded.getDigest())) {
+                throw new OperationFailedException("the stored content has digest " + actual.getDigest());
+            }
+            if (!actual.equals(recorded)) {
+                throw new OperationFailedException("the stored chunk manifest does not match the content");
+            }
+        } catch (IOException e) {
+            throw new OperationFailedException("cannot read the stored content: " + e.getMessage(), e);
+        }
     }
 
     /** Hashes the remaining bytes of {@code data}, without changing its position. */

@@ -4,34 +4,42 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the artifacts are: {@code http(s)://HOST:PORT} for the bundled store, or {@code s3://BUCKET/PREFIX}.
+ * Where the artifacts are: {@code http(s)://HOST:PORT} for each bundled store, or one {@code s3://BUCKET/PREFIX}.
  *
  * @param s3Endpoint null for Amazon S3
  * @param s3CredentialsFile null for the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
  */
 public record StoreLocation(
-        URI url,
+        List<URI> urls,
         @Nullable URI s3Endpoint,
         String s3Region,
         @Nullable Path s3CredentialsFile) {
     public static final String DEFAULT_REGION = "us-east-1";
 
+    /** {@code url} may list several bundled stores, separated by commas. */
     public static StoreLocation parseLocation(String url) {
         return parseLocation(url, null, DEFAULT_REGION, null);
     }
 
     public static StoreLocation parseLocation(
             String url, @Nullable String s3Endpoint, String s3Region, @Nullable Path s3CredentialsFile) {
+        List<URI> urls = Stream.of(url.split(",", -1))
+                .map(text -> parseUrl(text, true))
+                .distinct()
+                .toList();
+        if (urls.size() > 1 && urls.stream().anyMatch(each -> each.getScheme().equals("s3"))) {
+            throw new InvalidInputException("--store has " + urls.size() + " URLs; an s3:// URL must be the only one");
+        }
         return new StoreLocation(
-                parseUrl(url, true),
-                s3Endpoint == null ? null : parseUrl(s3Endpoint, false),
-                s3Region,
-                s3CredentialsFile);
+                urls, s3Endpoint == null ? null : parseUrl(s3Endpoint, false), s3Region, s3CredentialsFile);
     }
 
     private static URI parseUrl(String text, boolean s3Allowed) {
@@ -58,7 +66,17 @@ public record StoreLocation(
         }
     }
 
+    /** Returns the value of {@code --store}. */
+    public String formatUrls() {
+        return urls.stream().map(URI::toString).collect(Collectors.joining(","));
+    }
+
+    /** Returns the only URL of an S3 store. */
+    public URI getBucketUrl() {
+        return urls.getFirst();
+    }
+
     public boolean isS3() {
-        return url.getScheme().equals("s3");
+        return urls.getFirst().getScheme().equals("s3");
     }
 }

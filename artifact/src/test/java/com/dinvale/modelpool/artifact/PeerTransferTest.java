@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.TransferFleet.Worker;
 import com.dinvale.modelpool.artifact.client.ArtifactStores;
 import com.dinvale.modelpool.artifact.store.StoreNode;
+import com.dinvale.modelpool.artifact.store.StoreSettings;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
 import java.io.File;
@@ -243,7 +244,8 @@ class PeerTransferTest {
     void readerThatStopsHasAtMostOneWindowWaitingInTheKernel() throws Exception {
         String digest = fleet.pushArtifact(16 << 20, 2).getDigest();
         try (Socket socket = new Socket(
-                InetAddress.getLoopbackAddress(), fleet.location.url().getPort())) {
+                InetAddress.getLoopbackAddress(),
+                fleet.location.urls().getFirst().getPort())) {
             socket.getOutputStream()
                     .write(("GET /v1/artifacts/" + digest + " HTTP/1.1\r\nHost: store\r\n\r\n")
                             .getBytes(StandardCharsets.UTF_8));
@@ -288,9 +290,7 @@ class PeerTransferTest {
         }
         StoreNode store = new StoreNode(
                 fleet.createNode("tls-store", 0, security.get(NodeRole.STORE)),
-                fleet.directory.resolve("token"),
-                0,
-                true);
+                StoreSettings.createSingle(fleet.directory.resolve("token"), 0));
         fleet.location = StoreLocation.parseLocation("https://127.0.0.1:" + store.getPort());
         try (ArtifactStore admin = ArtifactStores.openAsClient(
                         fleet.location, authority.getCertificateFile(), TransferFleet.TOKEN);
@@ -300,7 +300,7 @@ class PeerTransferTest {
                 ArtifactStore node = ArtifactStores.open(fleet.location, security.get(NodeRole.WORKER), null)) {
             artifact = admin.pushFile(fleet.writeFile(33 << 20, 1));
             assertThat(node.findArtifact(artifact.getDigest())).contains(artifact);
-            assertThatThrownBy(() -> anonymous.openContent(artifact.getDigest()))
+            assertThatThrownBy(() -> anonymous.verifyArtifact(artifact.getDigest()))
                     .hasMessageContaining("401");
             assertThatThrownBy(monitor::listArtifacts).hasMessageContaining("401");
             assertThatThrownBy(() -> node.deleteArtifact(artifact.getDigest(), Duration.ZERO))

@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.*;
 import org.junit.jupiter.api.*;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.*;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -166,6 +168,27 @@ class S3StoreTest {
         assertThatThrownBy(() -> store.findArtifact(artifact.getDigest()))
                 .hasMessageContaining("3 bytes; expected 1000");
         assertThat(store.pushFile(file)).isEqualTo(artifact);
+    }
+
+    /** Before 0.5.0, the marker held no checksum. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void damagedManifestIsRebuiltBeforeItsApproval(boolean hasChecksum) throws IOException {
+        Path file = fleet.writeFile(1000, 1);
+        ApprovedArtifact artifact = store.pushFile(file);
+        byte[] manifest = UploadSource.inspectFile(file).manifest().copyEncoded();
+        manifest[manifest.length - 1] ^= 1;
+        putObject(artifact, ".manifest", manifest);
+        if (!hasChecksum) {
+            putObject(artifact, ".retained", new byte[0]);
+        }
+
+        assertThat(store.findArtifact(artifact.getDigest())).contains(artifact);
+        assertThat(fleet.addWorker(TransferScheme.CHAIN, 0)
+                        .load(artifact)
+                        .getFile()
+                        .join())
+                .hasSameBinaryContentAs(file);
     }
 
     @Test

@@ -9,9 +9,10 @@ import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.TransferScheme;
 import com.dinvale.modelpool.artifact.client.ArtifactStores;
 import com.dinvale.modelpool.artifact.store.StoreNode;
-import com.dinvale.modelpool.testing.ExpectedFailure;
+import com.dinvale.modelpool.artifact.store.StoreSettings;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
@@ -42,6 +43,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class StoreNodeTest {
@@ -68,7 +71,7 @@ class StoreNodeTest {
     }
 
     private HttpRequest.Builder createRequest(String target) {
-        return HttpRequest.newBuilder(URI.create(fleet.location.url() + target));
+        return HttpRequest.newBuilder(URI.create(fleet.location.urls().getFirst() + target));
     }
 
     private HttpResponse<byte[]> sendRequest(HttpRequest.Builder request) {
@@ -153,7 +156,7 @@ class StoreNodeTest {
                 .requestGrant(TransferFleet.TOKEN, StoreGrant.Access.WRITE)
                 .orElseThrow();
         String expired = new StoreGrant(StoreGrant.Access.WRITE, Instant.now().getEpochSecond())
-                .formatCredential(TransferFleet.TOKEN);
+                .formatCredential(TransferFleet.TOKEN, "store");
         for (String credential : List.of(read, read.replace("READ", "WRITE"), expired)) {
             try (ArtifactStore store = ArtifactStores.open(fleet.location, Security.LOOPBACK, credential)) {
                 assertThatThrownBy(() -> store.pushFile(file)).hasMessageContaining("401");
@@ -174,7 +177,8 @@ class StoreNodeTest {
         assertThat(response.statusCode()).isEqualTo(400);
         Path uploads = fleet.directory.resolve("store/v1/uploads");
         try (Socket socket = new Socket(
-                InetAddress.getLoopbackAddress(), fleet.location.url().getPort())) {
+                InetAddress.getLoopbackAddress(),
+                fleet.location.urls().getFirst().getPort())) {
             socket.getOutputStream()
                     .write(("PUT " + path + " HTTP/1.1\r\nAuthorization: Bearer " + TransferFleet.TOKEN
                                     + "\r\nContent-Length: 9\r\n\r\nhalf")
@@ -236,17 +240,65 @@ class StoreNodeTest {
                 .hasMessageContaining("must be pushed again");
     }
 
-    @Test
-    void damagedChunkHashCannotBeApproved() throws IOException {
+    /** A store of 0.3.0 wrote no checksum. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void damagedManifestIsRebuiltBeforeItsApproval(boolean hasChecksum) throws IOException {
+        fleet.stopStore();
         Path file = Path.of(fleet.getStoredFile(artifact) + ".manifest");
         byte[] manifest = Files.readAllBytes(file);
         manifest[manifest.length - 1] ^= 1;
         Files.write(file, manifest);
+        if (!hasChecksum) {
+            Files.delete(Path.of(fleet.getStoredFile(artifact) + ".checksum"));
+        }
+        fleet.startStore();
 
+        assertThat(fleet.client.findArtifact(artifact.getDigest())).contains(artifact);
+        assertThat(fleet.addWorker(TransferScheme.STORE, 0)
+                        .load(artifact)
+                        .getFile()
+                        .join())
+                .hasSameBinaryContentAs(fleet.directory.resolve("input-1"));
+    }
+
+    @Test
+    void damagedContentCannotBeApprovedAndIsListedWithoutACopy() {
+        TransferFleet.corruptFile(fleet.getStoredFile(artifact), SIZE);
+
+        TransferFleet.waitUntil(() -> fleet.client.listArtifacts().getFirst().copyCount() == 0);
         assertThatThrownBy(() -> fleet.client.findArtifact(artifact.getDigest()))
                 .hasMessageContaining("must be pushed again");
-        fleet.pushArtifact(SIZE, 1);
-        assertThat(fleet.client.findArtifact(artifact.getDigest())).contains(artifact);
+    }
+
+    @Test
+    void repairFromAWorkerKeepsItsBandwidthCap() throws IOException {
+        ApprovedArtifact large = fleet.pushArtifact(4 << 20, 2);
+        TransferFleet.Worker worker = fleet.addWorker(TransferScheme.CHAIN, 4 << 20);
+        worker.load(large);
+        Files.move(fleet.directory.resolve("store/v1"), fleet.directory.resolve("lost"));
+        long startNanos = System.nanoTime();
+
+        worker.repairStore(large);
+
+        TransferFleet.waitUntil(() -> Files.exists(fleet.getStoredFile(large)));
+        // The cap is paid after each MiB, so the last one does not count.
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(700));
+        assertThat(fleet.client.verifyArtifact(large.getDigest())).isEmpty();
+    }
+
+    /** The CPU budget meters the transfer loop, and whatever that sends is counted. */
+    @Test
+    void repairFromAFullyReservedWorkerRunsOnTheTransferLoop() throws IOException {
+        TransferFleet.Worker worker = fleet.addWorker(TransferScheme.CHAIN, 0);
+        worker.load(artifact);
+        worker.setSpareCpus(0);
+        Files.move(fleet.directory.resolve("store/v1"), fleet.directory.resolve("lost"));
+
+        worker.repairStore(artifact);
+
+        TransferFleet.waitUntil(() -> Files.exists(fleet.getStoredFile(artifact)));
+        TransferFleet.waitUntil(() -> worker.readCounter("sent.bytes") == SIZE);
     }
 
     @Test
@@ -258,9 +310,7 @@ class StoreNodeTest {
         authority.issueCertificate(NodeRole.CONTROLLER, List.of(), Duration.ofDays(1), clientTls);
         StoreNode store = new StoreNode(
                 fleet.createNode("tls-store", 0, new Security(storeTls, false)),
-                fleet.directory.resolve("token"),
-                0,
-                true);
+                StoreSettings.createSingle(fleet.directory.resolve("token"), 0));
         Security security = new Security(clientTls, false);
         try (ArtifactStore client = ArtifactStores.open("https://127.0.0.1:" + store.getPort(), security, null)) {
             assertThat(client.listArtifacts()).isEmpty();
@@ -275,16 +325,6 @@ class StoreNodeTest {
         } finally {
             store.drainAndStop();
         }
-    }
-
-    @Test
-    @ExpectedFailure(journal = "store-lost-disk.md", message = "the pushed artifact")
-    void artifactThatNoWorkerHasSurvivesALostDisk() throws IOException {
-        fleet.stopStore();
-        Files.move(fleet.directory.resolve("store"), fleet.directory.resolve("lost"));
-        fleet.startStore();
-
-        assertThat(fleet.client.listArtifacts()).as("the pushed artifact").hasSize(1);
     }
 
     @Test

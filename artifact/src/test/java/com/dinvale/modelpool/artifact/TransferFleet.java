@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.client.ArtifactStores;
 import com.dinvale.modelpool.artifact.store.StoreNode;
+import com.dinvale.modelpool.artifact.store.StoreSettings;
 import com.dinvale.modelpool.artifact.transfer.WorkerArtifacts;
 import com.dinvale.modelpool.core.transfer.Tracker;
 import com.dinvale.modelpool.transport.*;
@@ -49,7 +50,8 @@ public final class TransferFleet implements AutoCloseable {
 
     private StoreNode createStore(int port) {
         return new StoreNode(
-                createNode("store", port, Security.LOOPBACK), directory.resolve("token"), storeBytesPerSecond, true);
+                createNode("store", port, Security.LOOPBACK),
+                StoreSettings.createSingle(directory.resolve("token"), storeBytesPerSecond));
     }
 
     NodeSettings createNode(String id, int port, Security security) {
@@ -146,6 +148,13 @@ public final class TransferFleet implements AutoCloseable {
                 "worker-" + workers.size(), createSettings(scheme, bytesPerSecond, Long.MAX_VALUE), Security.LOOPBACK);
     }
 
+    Worker addWorkerInZone(String zone, TransferScheme scheme) {
+        String id = "worker-" + workers.size();
+        return addWorker(
+                new NodeSettings(id, directory.resolve(id), "127.0.0.1", "127.0.0.1", 0, Security.LOOPBACK, zone),
+                createSettings(scheme, 0, Long.MAX_VALUE));
+    }
+
     Worker addWorker(String id, TransferSettings settings, Security security) {
         return addWorker(createNode(id, 0, security), settings);
     }
@@ -184,6 +193,8 @@ public final class TransferFleet implements AutoCloseable {
 
         private volatile long silentFromNanos = Long.MAX_VALUE;
         private volatile boolean stopped;
+        /** 0 for the port on which the worker listens. */
+        private int advertisedPort;
 
         Worker(NodeSettings node, TransferSettings settings) {
             this.node = node;
@@ -208,11 +219,22 @@ public final class TransferFleet implements AutoCloseable {
             if (tracker != null) {
                 tracker.addWorker(
                         node.id(),
-                        artifacts.getAdvertisedAddress().toString(),
+                        advertisedPort == 0
+                                ? artifacts.getAdvertisedAddress().toString()
+                                : "127.0.0.1:" + advertisedPort,
+                        node.zone(),
                         () -> System.nanoTime() < silentFromNanos,
                         artifacts::onTrackerReply);
                 artifacts.onLeaderSession();
             }
+        }
+
+        /** Has other workers reach this one through {@code port}. */
+        void advertisePort(int port) {
+            runOnLoop(() -> {
+                advertisedPort = port;
+                joinLeader();
+            });
         }
 
         int getPort() {
@@ -229,6 +251,13 @@ public final class TransferFleet implements AutoCloseable {
 
         void setSpareCpus(double cpuCount) {
             artifacts.setSpareCpus(cpuCount, cpuCount);
+        }
+
+        void repairStore(ApprovedArtifact artifact) {
+            String grant = client.requestGrant(TOKEN, StoreGrant.Access.WRITE).orElseThrow();
+            runOnLoop(() -> artifacts.onTrackerReply(TrackerReply.newBuilder()
+                    .setUpload(StoreUpload.newBuilder().setArtifact(artifact).setGrant(grant))
+                    .build()));
         }
 
         void prefetch(ApprovedArtifact artifact) {

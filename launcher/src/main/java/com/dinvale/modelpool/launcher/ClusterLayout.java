@@ -28,6 +28,10 @@ final class ClusterLayout implements AutoCloseable {
             checkUnchanged("--controllers", previous.spec().controllers(), spec.controllers());
             checkUnchanged("--gateways", previous.spec().gateways(), spec.gateways());
             checkUnchanged("--namespaces", previous.spec().namespaces(), spec.namespaces());
+            // A new store refills itself, but in a namespace it would take another node's address.
+            if (spec.namespaces() || spec.stores() < previous.spec().stores()) {
+                checkUnchanged("--stores", previous.spec().stores(), spec.stores());
+            }
             previous.nodes().forEach(node -> previousAddresses.put(node.id(), node.parseHttpAddress()));
         }
         int nodeCount = ROLE_ORDER.stream().mapToInt(spec::countNodes).sum();

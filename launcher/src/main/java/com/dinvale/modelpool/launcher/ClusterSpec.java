@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shape of a cluster.
  *
+ * @param stores 0 stands for 1, because a cluster.json of 0.4.0 has no value
  * @param zones over how many zones the nodes of each role are spread; 0 for none
  * @param storeBandwidth bytes per second
  * @param workerBandwidth bytes per second of a worker's artifact traffic, in each direction
@@ -21,6 +22,7 @@ public record ClusterSpec(
         int workers,
         int gateways,
         int controllers,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int stores,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int zones,
         int workerSlots,
         long workerMemory,
@@ -36,6 +38,8 @@ public record ClusterSpec(
     public static final long DEFAULT_WORKER_BANDWIDTH = 1_250_000_000L;
 
     public ClusterSpec {
+        stores = stores == 0 ? 1 : stores;
+        checkStoreCount(stores);
         checkRange("--workers", workers, 100_000);
         checkRange("--gateways", gateways, 1000);
         checkRange("--worker-slots", workerSlots, 1024);
@@ -57,6 +61,7 @@ public record ClusterSpec(
                 workers,
                 gateways,
                 controllers,
+                1,
                 0,
                 2,
                 1L << 30,
@@ -69,11 +74,36 @@ public record ClusterSpec(
                 Map.of());
     }
 
+    public static void checkStoreCount(int count) {
+        if (count != 1 && count != 3 && count != 5) {
+            throw new InvalidInputException("--stores is " + count + "; it must be 1, 3 or 5");
+        }
+    }
+
+    public ClusterSpec withStores(int count) {
+        return new ClusterSpec(
+                workers,
+                gateways,
+                controllers,
+                count,
+                zones,
+                workerSlots,
+                workerMemory,
+                workerMaxModels,
+                storeBandwidth,
+                workerBandwidth,
+                namespaces,
+                tls,
+                cpuSets,
+                nodeOptions);
+    }
+
     public ClusterSpec withWorkerSize(int slots, long memory, int maxModels) {
         return new ClusterSpec(
                 workers,
                 gateways,
                 controllers,
+                stores,
                 zones,
                 slots,
                 memory,
@@ -91,6 +121,7 @@ public record ClusterSpec(
                 workers,
                 gateways,
                 controllers,
+                stores,
                 zones,
                 workerSlots,
                 workerMemory,
@@ -108,6 +139,7 @@ public record ClusterSpec(
                 workers,
                 gateways,
                 controllers,
+                stores,
                 zones,
                 workerSlots,
                 workerMemory,
@@ -125,14 +157,14 @@ public record ClusterSpec(
             case WORKER -> workers;
             case GATEWAY -> gateways;
             case CONTROLLER -> controllers;
-            case STORE -> 1;
+            case STORE -> stores;
             case MONITOR -> 0;
         };
     }
 
-    /** Returns the zone of a role's node {@code index}, or null. The store stands for an object store, which is in no zone. */
-    public static @Nullable String findZone(NodeRole role, int index, int zoneCount) {
-        return zoneCount == 0 || role == NodeRole.STORE ? null : formatZone(index % zoneCount);
+    /** Returns the zone of a role's node {@code index}, or null. A single store stands for an object store, which is in no zone. */
+    public @Nullable String findZone(NodeRole role, int index) {
+        return zones == 0 || (role == NodeRole.STORE && stores == 1) ? null : formatZone(index % zones);
     }
 
     public static String formatZone(int index) {

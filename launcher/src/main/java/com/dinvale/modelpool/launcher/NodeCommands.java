@@ -28,18 +28,19 @@ public final class NodeCommands {
     private final ClusterSpec spec;
     private final Path directory;
     private final List<NodeLocation> locations;
-    private final String storeUrl;
+    private final String storeUrls;
     private final boolean raisesPriority = Posix.canRaisePriority();
     private final List<NodeLocation> controllers;
 
-    /** {@code locations} lists the store and every controller, and any other nodes. */
+    /** {@code locations} lists every store and controller, and any other nodes. */
     public NodeCommands(Installation installation, ClusterSpec spec, Path directory, List<NodeLocation> locations) {
         this.installation = installation;
         this.spec = spec;
         this.directory = directory;
         this.locations = locations;
-        storeUrl = (spec.tls() ? "https://" : "http://")
-                + selectRole(NodeRole.STORE).findFirst().orElseThrow().getHttpAddress();
+        storeUrls = selectRole(NodeRole.STORE)
+                .map(store -> (spec.tls() ? "https://" : "http://") + store.getHttpAddress())
+                .collect(joining(","));
         controllers = selectRole(NodeRole.CONTROLLER).toList();
     }
 
@@ -86,13 +87,13 @@ public final class NodeCommands {
         List<ClusterNode> nodes = new ArrayList<>();
         for (NodeLocation location : locations) {
             int index = counts.merge(location.role(), 1, Integer::sum) - 1;
-            nodes.add(createNode(location, ClusterSpec.findZone(location.role(), index, spec.zones())));
+            nodes.add(createNode(location, spec.findZone(location.role(), index)));
         }
         return new ClusterManifest(
                 ClusterManifest.FORMAT_VERSION,
                 getTokenFile().toString(),
                 authorityFile,
-                storeUrl,
+                storeUrls,
                 bootstrapped,
                 spec,
                 network,
@@ -155,6 +156,18 @@ public final class NodeCommands {
                 zone);
     }
 
+    private List<Object> createStoreOptions() {
+        List<Object> options =
+                new ArrayList<>(List.of("--admin-token-file", getTokenFile(), "--bandwidth", spec.storeBandwidth()));
+        if (spec.stores() > 1) {
+            options.add("--store-peers");
+            options.add(selectRole(NodeRole.STORE)
+                    .map(store -> store.id() + "=" + store.getHttpAddress())
+                    .collect(joining(",")));
+        }
+        return options;
+    }
+
     private List<Object> createRoleOptions(NodeLocation location) {
         int linkPort = location.getLinkAddress().port();
         int rolePort = location.getRoleAddress().port();
@@ -162,7 +175,7 @@ public final class NodeCommands {
                 .map(controller -> controller.getLinkAddress().toString())
                 .collect(joining(","));
         return switch (location.role()) {
-            case STORE -> List.of("--admin-token-file", getTokenFile(), "--bandwidth", spec.storeBandwidth());
+            case STORE -> createStoreOptions();
             case CONTROLLER ->
                 List.of(
                         "--link-port",
@@ -176,7 +189,7 @@ public final class NodeCommands {
                         "--admin-token-file",
                         getTokenFile(),
                         "--store",
-                        storeUrl);
+                        storeUrls);
             case GATEWAY -> List.of("--link-port", linkPort, "--grpc-port", rolePort, "--controllers", controllerLinks);
             case WORKER ->
                 List.of(
@@ -187,7 +200,7 @@ public final class NodeCommands {
                         "--controllers",
                         controllerLinks,
                         "--store",
-                        storeUrl,
+                        storeUrls,
                         "--slots",
                         spec.workerSlots(),
                         "--memory",

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.Digests;
@@ -15,6 +16,7 @@ import java.net.http.HttpRequest;
 import java.nio.file.*;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -142,14 +144,23 @@ class ArtifactFaultsTest {
         assertThat(cluster.runCommand("artifacts", "verify", digest).requireSuccess())
                 .contains(digest + "  OK");
 
-        corruptFile(resolveFile(storeId, "v1/sha256", digest));
+        Path stored = resolveFile(storeId, "v1/sha256", digest);
+        corruptFile(stored);
         CommandResult verification = cluster.runCommand("artifacts", "verify", digest);
         assertThat(verification.exitStatus()).isEqualTo(1);
+        assertThatThrownBy(() -> applyModel("corrupt", digest)).hasMessageContaining("must be pushed again");
+
+        // Damage that leaves the modification time alone is not noticed before the approval.
+        String file = directory.resolve("corrupt.model").toString();
+        cluster.runCommand("push", file).requireSuccess();
+        Path damaged = Files.copy(stored, directory.resolve("damaged"));
+        corruptFile(damaged);
+        Files.setLastModifiedTime(damaged, Files.getLastModifiedTime(stored));
+        Files.move(damaged, stored, StandardCopyOption.ATOMIC_MOVE);
         applyModel("corrupt", digest);
         waitForFailure("corrupt", "its copy is corrupt");
         assertThat(cluster.findReadyWorkers("corrupt")).isEmpty();
 
-        String file = directory.resolve("corrupt.model").toString();
         assertThat(cluster.runCommand("push", file).requireSuccess()).isEqualTo(digest + "  " + file + "\n");
         assertServes("corrupt", digest);
     }

@@ -22,7 +22,7 @@ public final class ArtifactStores {
 
     /** Opens the store for a node, which presents its certificate if it has one. */
     public static ArtifactStore open(StoreLocation location, Security security, @Nullable String token) {
-        return location.isS3() ? S3Store.open(location) : StoreClient.openAsNode(location.url(), security, token);
+        return location.isS3() ? S3Store.open(location) : StoreClient.openAsNode(location.urls(), security, token);
     }
 
     /** Opens the store for a caller that has no certificate. */
@@ -37,6 +37,6 @@ public final class ArtifactStores {
         SSLContext context = authorityFile == null ? null : TrustedAuthorities.createClientContext(authorityFile);
         return location.isS3()
                 ? S3Store.open(location)
-                : new StoreClient(location.url(), () -> Optional.ofNullable(context), credentials);
+                : new StoreClient(location.urls(), () -> Optional.ofNullable(context), credentials);
     }
 }

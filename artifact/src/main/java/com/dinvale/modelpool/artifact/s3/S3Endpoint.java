@@ -67,7 +67,7 @@ public final class S3Endpoint implements StoreEndpoint {
         try {
             return new S3Endpoint(location, loop, System.getenv());
         } catch (SSLException e) {
-            throw new OperationFailedException("cannot set up TLS for " + location.url() + ": " + e, e);
+            throw new OperationFailedException("cannot set up TLS for " + location.getBucketUrl() + ": " + e, e);
         }
     }
 

@@ -23,7 +23,7 @@ final class S3Proxy {
         }
         String host = endpoint != null
                 ? endpoint.getHost()
-                : location.url().getAuthority() + ".s3." + location.s3Region() + ".amazonaws.com";
+                : location.getBucketUrl().getAuthority() + ".s3." + location.s3Region() + ".amazonaws.com";
         ProxyConfiguration.Builder configuration = ProxyConfiguration.builder()
                 .useEnvironmentVariablesValues(false)
                 .useSystemPropertyValues(false);

@@ -102,7 +102,7 @@ public final class S3Store implements ArtifactStore {
         UploadSource source = UploadSource.inspectFile(file);
         String digest = source.manifest().getArtifact().getDigest();
         callServer(() -> {
-            retainArtifact(digest);
+            retainArtifact(source.manifest().getArtifact());
             // The manifest goes first and is deleted last, so an interrupted operation leaves at most small objects.
             uploader.putObject(
                     layout.getKey(digest, S3Layout.MANIFEST), source.manifest().copyEncoded());
@@ -116,22 +116,66 @@ public final class S3Store implements ArtifactStore {
 
     @Override
     public Optional<ApprovedArtifact> findArtifact(String digest) {
-        Map<String, ListedObject> objects =
-                callServer(() -> isStored(listSuffixes(digest)) ? retainArtifact(digest) : Map.of());
-        ListedObject content = objects.get("");
-        if (content == null || !isStored(objects)) {
-            return Optional.empty();
-        }
-        ApprovedArtifact artifact = readManifest(digest).getArtifact();
-        if (content.sizeBytes() != artifact.getSizeBytes()) {
-            throw new OperationFailedException("the store's copy of " + digest + " has " + content.sizeBytes()
-                    + " bytes; expected " + artifact.getSizeBytes() + "; push it again");
-        }
-        return Optional.of(artifact);
+        return callServer(() -> {
+            Map<String, ListedObject> objects = listSuffixes(digest);
+            ListedObject content = objects.get("");
+            if (content == null || !isStored(objects)) {
+                return Optional.empty();
+            }
+            // An approval keeps the manifest's hash, so no later push could repair the approval of a damaged manifest.
+            byte[] stored = readObject(digest, S3Layout.MANIFEST);
+            boolean trusted = objects.containsKey(S3Layout.RETAINED)
+                    && Arrays.equals(
+                            readObject(digest, S3Layout.RETAINED),
+                            Digests.createSha256().digest(stored));
+            ChunkManifest manifest =
+                    trusted ? ChunkManifest.decodeStored(stored, digest) : computeManifest(digest, content.sizeBytes());
+            ApprovedArtifact artifact = manifest.getArtifact();
+            if (content.sizeBytes() != artifact.getSizeBytes()) {
+                throw new OperationFailedException("the store's copy of " + digest + " has " + content.sizeBytes()
+                        + " bytes; expected " + artifact.getSizeBytes() + "; push it again");
+            }
+            if (!isStored(retainArtifact(artifact))) {
+                return Optional.empty();
+            }
+            if (!Arrays.equals(stored, manifest.copyEncoded())) {
+                replaceManifest(manifest);
+            }
+            return Optional.of(artifact);
+        });
     }
 
-    private Map<String, ListedObject> retainArtifact(String digest) {
-        uploader.putObject(layout.getKey(digest, S3Layout.RETAINED), new byte[0]);
+    private ChunkManifest computeManifest(String digest, long sizeBytes) {
+        try (InputStream content = openObject(digest, "")) {
+            ChunkManifest manifest = ManifestBuilder.computeManifest(content, sizeBytes);
+            if (!manifest.getArtifact().getDigest().equals(digest)) {
+                throw new OperationFailedException("the store's copy of " + digest + " has digest "
+                        + manifest.getArtifact().getDigest() + "; push it again");
+            }
+            return manifest;
+        } catch (IOException e) {
+            throw new OperationFailedException("cannot read the store's copy of " + digest + ": " + e, e);
+        }
+    }
+
+    private void replaceManifest(ChunkManifest manifest) {
+        String digest = manifest.getArtifact().getDigest();
+        try {
+            uploader.putObject(layout.getKey(digest, S3Layout.MANIFEST), manifest.copyEncoded());
+        } catch (SdkException e) {
+            throw new OperationFailedException(
+                    "the chunk manifest of " + digest + " is damaged and cannot be replaced; push the artifact again: "
+                            + e.getMessage(),
+                    e);
+        }
+    }
+
+    /** Writes the marker of a push or an approval, and returns the artifact's objects unless it is being deleted. */
+    private Map<String, ListedObject> retainArtifact(ApprovedArtifact artifact) {
+        String digest = artifact.getDigest();
+        uploader.putObject(
+                layout.getKey(digest, S3Layout.RETAINED),
+                artifact.getManifestHash().toByteArray());
         Map<String, ListedObject> objects = listSuffixes(digest);
         objects.forEach((suffix, object) -> {
             if (suffix.startsWith(S3Layout.DELETING) && object.age().compareTo(DELETION_EXPIRY) < 0) {
@@ -161,7 +205,7 @@ public final class S3Store implements ArtifactStore {
         callServer(() -> listObjects(layout.keyPrefix())).forEach((digest, objects) -> {
             ListedObject content = objects.get("");
             if (content != null && isStored(objects)) {
-                artifacts.add(new StoredArtifact(digest, content.sizeBytes(), computeIdleSeconds(objects)));
+                artifacts.add(new StoredArtifact(digest, content.sizeBytes(), computeIdleSeconds(objects), 1));
             }
         });
         return artifacts;
@@ -251,22 +295,24 @@ public final class S3Store implements ArtifactStore {
     }
 
     @Override
-    public ChunkManifest readManifest(String digest) {
-        try (InputStream input = openObject(layout.getKey(digest, S3Layout.MANIFEST))) {
-            return ChunkManifest.decodeStored(input.readNBytes(ChunkManifest.MAX_ENCODED_BYTES + 1), digest);
+    public List<String> verifyArtifact(String digest) {
+        ChunkManifest manifest = ChunkManifest.decodeStored(readObject(digest, S3Layout.MANIFEST), digest);
+        ManifestBuilder.verifyContent(openObject(digest, ""), manifest.getArtifact());
+        return List.of();
+    }
+
+    /** Reads an object that is at most as large as a manifest. */
+    private byte[] readObject(String digest, String suffix) {
+        try (InputStream input = openObject(digest, suffix)) {
+            return input.readNBytes(ChunkManifest.MAX_ENCODED_BYTES + 1);
         } catch (IOException e) {
-            throw new OperationFailedException("cannot read the chunk manifest of " + digest + ": " + e, e);
+            throw new OperationFailedException("cannot read " + layout.getKey(digest, suffix) + ": " + e, e);
         }
     }
 
-    @Override
-    public InputStream openContent(String digest) {
-        return openObject(layout.getKey(digest, ""));
-    }
-
-    private InputStream openObject(String key) {
+    private InputStream openObject(String digest, String suffix) {
         return callServer(() ->
-                client.getObject(request -> request.bucket(layout.bucket()).key(key)));
+                client.getObject(request -> request.bucket(layout.bucket()).key(layout.getKey(digest, suffix))));
     }
 
     private <T> T callServer(Supplier<T> operation) {
@@ -275,8 +321,8 @@ public final class S3Store implements ArtifactStore {
         } catch (SdkException e) {
             String code = findErrorCode(e);
             throw new OperationFailedException(
-                    "a request to the store at " + location.url() + " failed: " + (code.isEmpty() ? "" : code + ": ")
-                            + e.getMessage(),
+                    "a request to the store at " + location.getBucketUrl() + " failed: "
+                            + (code.isEmpty() ? "" : code + ": ") + e.getMessage(),
                     e);
         }
     }

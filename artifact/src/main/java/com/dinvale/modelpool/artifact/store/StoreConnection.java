@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.artifact.store;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.artifact.FileSlices;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.http.HttpCall;
@@ -117,6 +118,8 @@ final class StoreConnection extends ChannelInboundHandlerAdapter {
             response = HttpReply.createError(404, request.uri() + " is not in the store");
         } catch (InvalidInputException | IllegalArgumentException e) {
             response = HttpReply.createError(400, String.valueOf(e.getMessage()));
+        } catch (OperationFailedException e) {
+            response = HttpReply.createError(503, String.valueOf(e.getMessage()));
         } catch (ClosedChannelException e) {
             throw e;
         } catch (IOException e) {
@@ -147,7 +150,7 @@ final class StoreConnection extends ChannelInboundHandlerAdapter {
         }
         String digest = StoreRoutes.findContentDigest(call);
         if (digest != null && request.method().equals(HttpMethod.PUT)) {
-            return receiveContent(digest, request);
+            return receiveContent(digest, request, call);
         }
         if (digest != null && request.method().equals(HttpMethod.GET)) {
             return sendContent(digest, request.headers().get(HttpHeaderNames.RANGE));
@@ -155,7 +158,7 @@ final class StoreConnection extends ChannelInboundHandlerAdapter {
         return routes.handleCall(call);
     }
 
-    private FullHttpResponse receiveContent(String digest, HttpRequest request)
+    private FullHttpResponse receiveContent(String digest, HttpRequest request, HttpCall call)
             throws IOException, InterruptedException {
         long sizeBytes = HttpUtil.getContentLength(request, 0L);
         if (sizeBytes <= 0) {
@@ -174,7 +177,7 @@ final class StoreConnection extends ChannelInboundHandlerAdapter {
                     part.release();
                 }
             } while (!(part instanceof LastHttpContent));
-            return HttpReply.createResponse(200, StoreRoutes.BINARY, upload.commitArtifact());
+            return routes.finishPush(call, upload.commitPush());
         }
     }
 

@@ -2,7 +2,6 @@ package com.dinvale.modelpool.artifact.store;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
-import com.dinvale.modelpool.artifact.StoreLocation;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.channel.Channel;
@@ -12,12 +11,12 @@ import java.util.function.Consumer;
 
 /** How a worker reads a store: every kind serves an artifact and its manifest over HTTP, with ranges. */
 public interface StoreEndpoint {
-    static StoreEndpoint createBundled(StoreLocation location, Transport transport) {
-        boolean tls = location.url().getScheme().equals("https");
+    static StoreEndpoint createBundled(URI url, Transport transport) {
+        boolean tls = url.getScheme().equals("https");
         if (tls && transport.getSecurity().getCredentials() == null) {
-            throw new InvalidInputException("--store " + location.url() + " uses TLS, so the worker needs --tls-dir");
+            throw new InvalidInputException("--store " + url + " uses TLS, so the worker needs --tls-dir");
         }
-        return new Bundled(location.url(), tls ? transport : new Transport(transport.getLoop(), Security.LOOPBACK));
+        return new Bundled(url, tls ? transport : new Transport(transport.getLoop(), Security.LOOPBACK));
     }
 
     static Address getAddress(URI url) {

@@ -9,32 +9,40 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
-/** The bundled artifact store: one HTTP port for artifacts, health and metrics. */
+/** One bundled artifact store: one HTTP port for artifacts, the other stores, health and metrics. */
 public final class StoreNode implements RunningNode {
     private static final int MAX_CONNECTIONS = 16_384;
 
     private final StoreDirectory directory;
-    private final NodeLoop loop = new NodeLoop("store");
+    private final StoreGroup group;
+    private final NodeLoop loop;
     private final Transport.Listener listener;
+    private final List<BackgroundTask> tasks = new ArrayList<>();
 
-    /** {@code bytesPerSecond} caps the content that all connections together are sent; 0 means no limit. */
-    public StoreNode(NodeSettings settings, Path tokenFile, long bytesPerSecond, boolean pacingEnabled) {
-        SecretFiles.readToken(tokenFile);
+    public StoreNode(NodeSettings node, StoreSettings settings) {
+        SecretFiles.readToken(settings.tokenFile());
+        List<StoreClient> peers = openPeers(node, settings);
         try {
-            directory = new StoreDirectory(settings.dataDirectory());
+            directory = new StoreDirectory(node.dataDirectory());
         } catch (IOException e) {
-            throw new OperationFailedException("cannot open data directory " + settings.dataDirectory() + ": " + e, e);
+            throw new OperationFailedException("cannot open data directory " + node.dataDirectory() + ": " + e, e);
         }
-        StoreRoutes routes = new StoreRoutes(directory, settings.security(), tokenFile, bytesPerSecond);
-        listener = new Transport(loop, settings.security())
+        LocalStore local = new LocalStore(node.id(), directory, new ClusterRegistry(node.dataDirectory()));
+        group = new StoreGroup(local, peers);
+        Refiller refiller = new Refiller(local, peers);
+        Scrubber scrubber = new Scrubber(directory);
+        StoreRoutes routes = new StoreRoutes(local, group, scrubber, node, settings, refiller::bindMeters);
+        loop = new NodeLoop("store");
+        listener = new Transport(loop, node.security())
                 .listen(
-                        settings.getListenAddress(settings.httpPort()),
+                        node.getListenAddress(node.httpPort()),
                         TlsCredentials.Usage.HTTP_SERVER,
                         MAX_CONNECTIONS,
                         channel -> {
-                            if (pacingEnabled) {
+                            if (settings.pacingEnabled()) {
                                 SendWindow.limitChannel(channel);
                             }
                             channel.pipeline()
@@ -45,6 +53,18 @@ public final class StoreNode implements RunningNode {
                                             new HttpResponseEncoder(),
                                             new StoreConnection(routes, channel));
                         });
+        tasks.add(new BackgroundTask("store-scrub", scrubber));
+        if (!peers.isEmpty()) {
+            tasks.add(new BackgroundTask("store-refill", refiller));
+        }
+    }
+
+    private static List<StoreClient> openPeers(NodeSettings node, StoreSettings settings) {
+        return settings.peers().entrySet().stream()
+                .filter(peer -> !peer.getKey().equals(node.id()))
+                .map(peer ->
+                        StoreClient.openAsPeer(peer.getKey(), peer.getValue(), node.security(), settings.tokenFile()))
+                .toList();
     }
 
     public int getPort() {
@@ -54,6 +74,8 @@ public final class StoreNode implements RunningNode {
     @Override
     public void drainAndStop() {
         loop.close();
+        tasks.forEach(BackgroundTask::close);
+        group.close();
         try {
             directory.close();
         } catch (IOException e) {

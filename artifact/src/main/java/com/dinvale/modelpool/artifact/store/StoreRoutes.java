@@ -3,33 +3,36 @@ package com.dinvale.modelpool.artifact.store;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
-import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
-import com.dinvale.modelpool.api.proto.ApprovedArtifact;
-import com.dinvale.modelpool.api.proto.RetainedArtifacts;
+import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.core.transfer.BandwidthCap;
+import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.http.HttpCall;
 import com.dinvale.modelpool.transport.http.HttpReply;
 import com.dinvale.modelpool.transport.http.NodeEndpoints;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.NoSuchFileException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -45,26 +48,46 @@ public final class StoreRoutes {
     static final int MAX_REQUEST_LINE_BYTES = 32 << 10;
     static final String BINARY = "application/octet-stream";
 
-    private final StoreDirectory directory;
+    /** Limits a call to the disk of the store with this id, which refuses it if it has another. Stores add it. */
+    static final String STORE_PARAMETER = "store";
+    /** On the reply with a manifest. Its value is URL-encoded. */
+    public static final String ZONE_HEADER = "modelpool-zone";
+
+    private final LocalStore local;
+    private final StoreGroup group;
+    private final Scrubber scrubber;
     private final Security security;
     private final Path tokenFile;
+    private final String encodedZone;
     private final BandwidthCap cap;
     private final NodeEndpoints endpoints;
     private final Map<String, LongAdder> sentBytes = new ConcurrentHashMap<>();
 
-    StoreRoutes(StoreDirectory directory, Security security, Path tokenFile, long bytesPerSecond) {
-        this.directory = directory;
-        this.security = security;
-        this.tokenFile = tokenFile;
-        cap = new BandwidthCap(bytesPerSecond, System.nanoTime());
-        endpoints = new NodeEndpoints(security, () -> true, this::bindMeters);
+    StoreRoutes(
+            LocalStore local,
+            StoreGroup group,
+            Scrubber scrubber,
+            NodeSettings node,
+            StoreSettings settings,
+            MeterBinder refillMeters) {
+        this.local = local;
+        this.group = group;
+        this.scrubber = scrubber;
+        security = node.security();
+        tokenFile = settings.tokenFile();
+        encodedZone = URLEncoder.encode(node.zone(), StandardCharsets.UTF_8);
+        cap = new BandwidthCap(settings.bytesPerSecond(), System.nanoTime());
+        endpoints = new NodeEndpoints(security, () -> true, registry -> {
+            bindMeters(registry);
+            refillMeters.bindTo(registry);
+        });
     }
 
     private void bindMeters(MeterRegistry registry) {
         String name = "modelpool.store.sent.bytes";
         try {
             // A counter starts at 0 before its first read, or rate() would miss that burst.
-            directory.listArtifacts().forEach(artifact -> getSentCounter(artifact.digest()));
+            getDirectory().listDigests().forEach(this::getSentCounter);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -79,7 +102,7 @@ public final class StoreRoutes {
     }
 
     StoreDirectory getDirectory() {
-        return directory;
+        return local.directory();
     }
 
     int getSliceBytes() {
@@ -102,17 +125,22 @@ public final class StoreRoutes {
             case "DELETE" -> StoreGrant.Access.DELETE;
             default -> StoreGrant.Access.READ;
         };
+        String storeId = getParameter(call, STORE_PARAMETER);
+        if (!storeId.isEmpty() && !storeId.equals(local.id())) {
+            // Otherwise one store could count twice towards a majority.
+            return HttpReply.createError(
+                    421, "this store has --id " + local.id() + ", but --store-peers gives its address for " + storeId);
+        }
         boolean node =
                 security.getCredentials() == null || (call.peerRole() != null && call.peerRole() != NodeRole.MONITOR);
         boolean issuance = call.uri().path().equals(GRANTS_PATH);
         if (!issuance && (!call.uri().path().startsWith("/v1/") || (node && required == StoreGrant.Access.READ))) {
             return null;
         }
-        String[] header = call.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
-        String credential = header.length == 2 && header[0].equalsIgnoreCase("Bearer") ? header[1] : "";
+        String credential = getCredential(call);
         String rootToken = SecretFiles.readToken(tokenFile);
         // A grant that could obtain another would outlive the revocation of its holder's token.
-        StoreGrant grant = issuance ? null : StoreGrant.parseCredential(credential, rootToken);
+        StoreGrant grant = issuance ? null : StoreGrant.parseCredential(credential, rootToken, local.id());
         if (grant != null && grant.allowsAccess(required, Instant.now())) {
             return null;
         }
@@ -135,14 +163,21 @@ public final class StoreRoutes {
                                                 : ", a grant or a node's certificate"));
     }
 
-    private FullHttpResponse issueGrant(HttpCall call) {
-        StoreGrant grant = new StoreGrant(
-                StoreGrant.Access.valueOf(getParameter(call, "access").toUpperCase(Locale.ROOT)),
-                Instant.now().plus(StoreGrant.LIFETIME).getEpochSecond());
-        return HttpReply.createResponse(
-                200,
-                "text/plain",
-                grant.formatCredential(SecretFiles.readToken(tokenFile)).getBytes(StandardCharsets.UTF_8));
+    private static String getCredential(HttpCall call) {
+        String[] header = call.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
+        return header.length == 2 && header[0].equalsIgnoreCase("Bearer") ? header[1] : "";
+    }
+
+    private static boolean isLocalCall(HttpCall call) {
+        return !getParameter(call, STORE_PARAMETER).isEmpty();
+    }
+
+    /** Returns the reply to an upload that this store has committed, once enough stores have the artifact. */
+    FullHttpResponse finishPush(HttpCall call, ChunkManifest manifest) throws IOException {
+        if (!isLocalCall(call)) {
+            group.replicateArtifact(manifest.getArtifact());
+        }
+        return HttpReply.createResponse(200, BINARY, manifest.copyEncoded());
     }
 
     /** Returns the digest in a path that is exactly that of an artifact's content. */
@@ -159,31 +194,26 @@ public final class StoreRoutes {
     }
 
     FullHttpResponse handleCall(HttpCall call) throws IOException {
+        StoreOperations stores = isLocalCall(call) ? local : group;
         List<String> segments = splitPath(call);
-        if (call.method().equals(HttpMethod.GET) && call.uri().path().equals(ARTIFACTS_PATH)) {
-            return HttpReply.createJson(200, JsonMapper.shared().writeValueAsString(directory.listArtifacts()));
-        }
-        if (call.method().equals(HttpMethod.POST) && call.uri().path().equals(ARTIFACTS_PATH)) {
-            return retainArtifacts(getParameter(call, "retain").split(",", -1));
-        }
-        if (call.method().equals(HttpMethod.POST) && call.uri().path().equals(GRANTS_PATH)) {
-            return issueGrant(call);
-        }
-        if (call.method().equals(HttpMethod.GET) && call.uri().path().equals(CLUSTERS_PATH)) {
-            return HttpReply.createJson(200, JsonMapper.shared().writeValueAsString(directory.listClusters()));
-        }
-        if (call.method().equals(HttpMethod.POST) && call.uri().path().equals(CLUSTERS_PATH)) {
-            directory.registerCluster(getParameter(call, "id"));
-            return HttpReply.createJson(200, "{}");
-        }
         if (segments.isEmpty()) {
-            return endpoints.handleCall(call).join();
+            return switch (call.method() + " " + call.uri().path()) {
+                case "GET " + ARTIFACTS_PATH -> listArtifacts(stores, call);
+                case "POST " + ARTIFACTS_PATH -> retainArtifacts(stores, call);
+                case "POST " + GRANTS_PATH -> issueGrant(stores, call);
+                case "GET " + CLUSTERS_PATH -> createJson(stores.listClusters());
+                case "POST " + CLUSTERS_PATH -> registerCluster(stores, call);
+                default -> endpoints.handleCall(call).join();
+            };
         }
         String digest = Digests.parseDigest(segments.getFirst());
         return switch (call.method() + " " + String.join("/", segments.subList(1, segments.size()))) {
-            case "GET manifest" -> HttpReply.createResponse(200, BINARY, directory.readManifest(digest));
-
-            case "DELETE " -> deleteArtifact(digest, call);
+            case "GET manifest" -> readManifest(digest);
+            case "POST check" -> {
+                scrubber.reportDamage(digest);
+                yield createJson(Map.of());
+            }
+            case "DELETE " -> deleteArtifact(stores, digest, call);
             default -> endpoints.handleCall(call).join();
         };
     }
@@ -192,32 +222,55 @@ public final class StoreRoutes {
         return String.join(",", call.uri().parameters().getOrDefault(name, List.of()));
     }
 
-    private FullHttpResponse retainArtifacts(String[] digests) throws IOException {
-        RetainedArtifacts.Builder reply = RetainedArtifacts.newBuilder();
-        for (String text : digests) {
-            String digest = Digests.parseDigest(text);
-            try {
-                reply.addArtifacts(directory.retainArtifact(digest));
-            } catch (NoSuchFileException e) {
-                // An absent artifact is left out of the reply.
-            } catch (OperationFailedException e) {
-                throw new IOException(digest + " is damaged and must be pushed again: " + e.getMessage(), e);
-            }
-        }
-        // After all resets, so that they share one commit of the file system's journal.
-        for (ApprovedArtifact artifact : reply.getArtifactsList()) {
-            directory.syncIdleTime(artifact.getDigest());
-        }
-        return HttpReply.createResponse(200, BINARY, reply.build().toByteArray());
+    private static FullHttpResponse createJson(Object value) {
+        return HttpReply.createJson(200, JsonMapper.shared().writeValueAsString(value));
     }
 
-    private FullHttpResponse deleteArtifact(String digest, HttpCall call) throws IOException {
+    private FullHttpResponse readManifest(String digest) throws IOException {
+        FullHttpResponse response = HttpReply.createResponse(
+                200, BINARY, Files.readAllBytes(getDirectory().getManifestFile(digest)));
+        response.headers().set(ZONE_HEADER, encodedZone);
+        return response;
+    }
+
+    private static FullHttpResponse listArtifacts(StoreOperations stores, HttpCall call) throws IOException {
+        String digest = getParameter(call, "digest");
+        return createJson(stores.listArtifacts(digest.isEmpty() ? null : Digests.parseDigest(digest)));
+    }
+
+    private static FullHttpResponse retainArtifacts(StoreOperations stores, HttpCall call) throws IOException {
+        List<String> digests = Stream.of(getParameter(call, "retain").split(",", -1))
+                .map(Digests::parseDigest)
+                .toList();
+        return HttpReply.createResponse(
+                200, BINARY, stores.retainArtifacts(digests).toByteArray());
+    }
+
+    private FullHttpResponse issueGrant(StoreOperations stores, HttpCall call) throws IOException {
+        StoreGrant.Access access =
+                StoreGrant.Access.valueOf(getParameter(call, "access").toUpperCase(Locale.ROOT));
+        String grant =
+                stores.requestGrant(SecretFiles.readToken(tokenFile), access).orElseThrow();
+        return HttpReply.createResponse(200, "text/plain", grant.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static FullHttpResponse registerCluster(StoreOperations stores, HttpCall call) throws IOException {
+        String id = getParameter(call, "id");
+        if (!ModelSchema.NAME.matcher(id).matches()) {
+            throw new InvalidInputException("id is '" + id + "'; expected " + ModelSchema.NAME_RULE);
+        }
+        stores.registerCluster(id);
+        return createJson(Map.of());
+    }
+
+    private static FullHttpResponse deleteArtifact(StoreOperations stores, String digest, HttpCall call)
+            throws IOException {
         String seconds = getParameter(call, "min_idle_seconds");
         if (!seconds.matches("\\d{1,18}")) {
             throw new InvalidInputException("min_idle_seconds '" + seconds + "' is not a number of seconds");
         }
-        return directory.deleteArtifact(digest, Long.parseLong(seconds))
-                ? HttpReply.createJson(200, "{}")
+        return stores.deleteArtifact(digest, Duration.ofSeconds(Long.parseLong(seconds)), getCredential(call))
+                ? createJson(Map.of())
                 : HttpReply.createError(409, digest + " is absent, or was pushed or approved within " + seconds + " s");
     }
 }

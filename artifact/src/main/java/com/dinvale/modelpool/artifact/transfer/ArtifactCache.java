@@ -37,16 +37,12 @@ final class ArtifactCache implements Closeable {
         this.capacityBytes = capacityBytes;
         this.inUse = inUse;
         this.removalListener = removalListener;
-        directory = Files.createDirectories(getDirectory(dataDirectory));
+        directory = Files.createDirectories(dataDirectory.resolve("artifacts").resolve(LAYOUT));
         lockFile = FileChannel.open(directory.resolveSibling("lock"), CREATE, WRITE);
         if (lockFile.tryLock() == null) {
             lockFile.close();
             throw new IOException("another worker uses " + directory.getParent());
         }
-    }
-
-    static Path getDirectory(Path dataDirectory) {
-        return dataDirectory.resolve("artifacts").resolve(LAYOUT);
     }
 
     /** Adopts the whole files of an earlier process, unverified, and deletes what it left unfinished. */

@@ -36,9 +36,14 @@ abstract class ChunkSource {
     /** A request for this source waits for the download cap. */
     boolean reserved;
 
+    /** The number of the trial that opened this source, or 0. It may repeat the requests of a source with a lower one. */
+    final int generation;
+
+    private long sampledBytes;
     private boolean closed;
 
-    ChunkSource(Listener listener) {
+    ChunkSource(Listener listener, int generation) {
+        this.generation = generation;
         this.listener = listener;
     }
 
@@ -49,6 +54,16 @@ abstract class ChunkSource {
     abstract int getRequestCapacity(int chunkBytes);
 
     abstract boolean isAwaitingReply();
+
+    /** Returns the payload bytes that have arrived, those of an incomplete chunk included. */
+    abstract long getReceivedBytes();
+
+    /** Returns the payload bytes that have arrived since the previous call. */
+    final long sampleBytes() {
+        long previous = sampledBytes;
+        sampledBytes = getReceivedBytes();
+        return sampledBytes - previous;
+    }
 
     abstract void requestChunks(ChunkManifest manifest, int firstIndex, int count);
 

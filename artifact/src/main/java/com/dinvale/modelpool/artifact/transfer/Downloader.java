@@ -9,6 +9,7 @@ import com.dinvale.modelpool.artifact.store.StoreEndpoint;
 import com.dinvale.modelpool.core.transfer.BandwidthCap;
 import com.dinvale.modelpool.core.transfer.CpuBudget;
 import com.dinvale.modelpool.core.transfer.FetchPriority;
+import com.dinvale.modelpool.core.transfer.RateMonitor;
 import com.dinvale.modelpool.transport.Transport;
 import java.util.*;
 import java.util.function.Consumer;
@@ -21,7 +22,8 @@ final class Downloader {
 
     private final Transport transport;
     private final TransferScheme scheme;
-    private final StoreEndpoint store;
+    private final StoreSelector stores;
+    private final long capBytesPerSecond;
     private final ArtifactCache cache;
     private final ChunkVerifier verifier;
     private final PagePrefaulter prefaulter;
@@ -43,6 +45,7 @@ final class Downloader {
     Downloader(
             Transport transport,
             TransferSettings settings,
+            String zone,
             ArtifactCache cache,
             ChunkVerifier verifier,
             PagePrefaulter prefaulter,
@@ -57,9 +60,15 @@ final class Downloader {
         this.budget = budget;
         this.tracker = tracker;
         scheme = settings.scheme();
-        store = settings.store().isS3()
-                ? S3Endpoint.create(settings.store(), transport.getLoop())
-                : StoreEndpoint.createBundled(settings.store(), transport);
+        capBytesPerSecond = settings.bytesPerSecond();
+        stores = new StoreSelector(
+                transport.getLoop(),
+                zone,
+                settings.store().isS3()
+                        ? List.of(S3Endpoint.create(settings.store(), transport.getLoop()))
+                        : settings.store().urls().stream()
+                                .map(url -> StoreEndpoint.createBundled(url, transport))
+                                .toList());
         clock = new PauseAwareClock(transport.getLoop()::getNanos, Fetch.TICK_NANOS);
         cap = new BandwidthCap(settings.bytesPerSecond(), transport.getLoop().getNanos());
     }
@@ -197,8 +206,12 @@ final class Downloader {
         return sizeBytes < MIN_SWARM_BYTES ? TransferScheme.CHAIN : TransferScheme.SWARM;
     }
 
-    StoreEndpoint getStore() {
-        return store;
+    StoreSelector getStores() {
+        return stores;
+    }
+
+    RateMonitor createRateMonitor(FetchPriority priority) {
+        return new RateMonitor(priority, capBytesPerSecond);
     }
 
     ChunkVerifier getVerifier() {

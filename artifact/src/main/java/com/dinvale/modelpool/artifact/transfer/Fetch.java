@@ -3,19 +3,18 @@ package com.dinvale.modelpool.artifact.transfer;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.ChunkManifest;
-import com.dinvale.modelpool.core.transfer.ChunkPicker;
 import com.dinvale.modelpool.core.transfer.FetchPriority;
+import com.dinvale.modelpool.core.transfer.RateMonitor;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.*;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The download of one artifact: it keeps sources, verifies what they send and replaces those that fail. Timeouts run on
+ * The download of one artifact: it keeps sources, verifies what they send and replaces those that fail or are slow. Timeouts run on
  * a pause-aware clock. Confined to the transfer loop.
  */
 final class Fetch implements ChunkSource.Listener {
@@ -40,12 +39,19 @@ final class Fetch implements ChunkSource.Listener {
     private final CacheEntry entry;
     private final TransferScheme scheme;
     private final Consumer<@Nullable String> callback;
-    private final List<ChunkSource> sources = new ArrayList<>();
+    private final FetchSources sources;
     private final Set<String> failedPeers = new LinkedHashSet<>();
     private final Deque<String> sparePeers = new ArrayDeque<>();
+    /** The stores that have failed since the last request for sources, and whether permanently. */
+    private final Map<StoreSelector.Store, Boolean> failedStores = new HashMap<>();
+    /** The stores that have had a trial since the list was last exhausted. */
+    private final Set<StoreSelector.Store> triedStores = new HashSet<>();
+
     private FetchPriority priority;
+    private RateMonitor monitor;
+    private @Nullable Trial trial;
+    private int trialCount;
     private @Nullable ChunkManifest manifest;
-    private ChunkPicker picker = new ChunkPicker(0);
     private long stalledNanos;
     private int timeoutCount;
     /** The time until the fetch finds sources by itself; 0 if it does not wait for the tracker. */
@@ -61,6 +67,14 @@ final class Fetch implements ChunkSource.Listener {
     /** A request that is ready to be sent once the download cap allows {@code byteCount}. */
     record ChunkRequest(long byteCount, Runnable sendTask) {}
 
+    /**
+     * A source that is read beside the others until {@link RateMonitor} has judged it.
+     *
+     * @param peer empty for a store
+     * @param tracked false if one store competes with another, which does not concern the tracker
+     */
+    private record Trial(int generation, String peer, boolean tracked) {}
+
     /** {@code callback} gets null once the entry is complete, or else why the fetch failed. */
     Fetch(
             Downloader downloader,
@@ -74,6 +88,8 @@ final class Fetch implements ChunkSource.Listener {
         this.entry = entry;
         scheme = downloader.selectScheme(artifact.getSizeBytes());
         this.callback = callback;
+        sources = new FetchSources(this, downloader, entry, scheme);
+        monitor = downloader.createRateMonitor(priority);
     }
 
     String getDigest() {
@@ -88,7 +104,9 @@ final class Fetch implements ChunkSource.Listener {
     void raisePriority(FetchPriority other) {
         if (other.outranks(priority)) {
             priority = other;
-            List.copyOf(sources).forEach(this::removeSource);
+            monitor = downloader.createRateMonitor(priority);
+            trial = null;
+            sources.removeSources(_ -> true);
             requestSources();
         }
     }
@@ -101,6 +119,7 @@ final class Fetch implements ChunkSource.Listener {
     /** Asks the tracker for sources, or finds some without it. */
     void requestSources() {
         retryNanos = 0;
+        failedStores.clear();
         if (scheme == TransferScheme.STORE || !downloader.sendToTracker(createSourceRequest())) {
             useFallbackSource();
         } else if (trackerWaitNanos == 0) {
@@ -129,7 +148,7 @@ final class Fetch implements ChunkSource.Listener {
     }
 
     private List<String> listPeers() {
-        return sources.stream()
+        return sources.listSources(source -> !isOnTrial(source)).stream()
                 .map(ChunkSource::getPeerAddress)
                 .filter(Objects::nonNull)
                 .toList();
@@ -145,6 +164,12 @@ final class Fetch implements ChunkSource.Listener {
     }
 
     void onTrackerReply(TrackerReply reply) {
+        if (reply.hasTrial()) {
+            if (!startTrial(reply.getTrial().getPeer(), true)) {
+                reportTrial(SourceTrial.newBuilder().setStage(SourceTrial.Stage.FAILED));
+            }
+            return;
+        }
         trackerWaitNanos = 0;
         leaf = reply.getLeaf();
         sparePeers.clear();
@@ -158,118 +183,141 @@ final class Fetch implements ChunkSource.Listener {
     }
 
     private void replaceSources(List<String> peers, boolean useStore) {
-        for (ChunkSource source : List.copyOf(sources)) {
-            if (source.getPeerAddress() == null ? !useStore : !peers.contains(source.getPeerAddress())) {
-                removeSource(source);
-            }
-        }
+        sources.removeSources(source -> !isOnTrial(source)
+                && (source.getPeerAddress() == null ? !useStore : !peers.contains(source.getPeerAddress())));
         List<String> currentPeers = listPeers();
-        for (int count = sources.size() - currentPeers.size();
-                useStore && count < downloader.getStore().getConnectionCount();
-                count++) {
-            StoreSource source = new StoreSource(
-                    this, downloader.getStore(), getDigest(), manifest == null && !isReadingStoreManifest());
-            sources.add(source);
-            source.connect();
+        if (useStore) {
+            connectStore();
         }
         for (String peer : peers) {
-            if (!currentPeers.contains(peer)) {
-                PeerSource source = new PeerSource(
-                        this,
-                        peer,
-                        ChunkSubscription.newBuilder()
-                                .setProtocolVersion(PeerChannel.PROTOCOL_VERSION)
-                                .setDigest(getDigest())
-                                .setPriority(priority.getModelPriority())
-                                .setPrefetch(priority == FetchPriority.PREFETCH)
-                                .setAnnounceChunks(scheme == TransferScheme.SWARM)
-                                .build());
-                sources.add(source);
-                source.connect(downloader.getTransport());
+            if (!currentPeers.contains(peer) && !ended) {
+                sources.connectPeer(peer, priority, 0);
             }
         }
         downloader.sendRequests();
     }
 
-    private boolean isReadingStoreManifest() {
-        return sources.stream().anyMatch(source -> source instanceof StoreSource store && store.isReadingManifest());
+    /** Completes the connections to the store that the fetch reads, or else to the best one. */
+    private void connectStore() {
+        StoreSource open = findStoreSource();
+        StoreSelector.Store store =
+                open != null ? open.store : downloader.getStores().selectStore(failedStores.keySet());
+        int generation = open != null ? open.generation : 0;
+        sources.connectStore(store, generation, generation == 0 && store.needsZone());
     }
 
-    private void removeSource(ChunkSource source) {
-        sources.remove(source);
-        source.close();
-        picker.returnChunks(source.assignedChunks);
-        source.assignedChunks.clear();
+    private @Nullable StoreSource findStoreSource() {
+        List<ChunkSource> open = sources.listSources(this::isLastingStoreSource);
+        return open.isEmpty() ? null : (StoreSource) open.getFirst();
     }
 
-    /** Assigns chunks to the source with the fewest, or else in turn, so that a slow one cannot fill the window. */
+    private boolean isLastingStoreSource(ChunkSource source) {
+        return source instanceof StoreSource && !isOnTrial(source);
+    }
+
+    private boolean isOnTrial(ChunkSource source) {
+        return trial != null && source.generation == trial.generation();
+    }
+
+    /** Tries each of the other stores without the tracker, and then asks that for a source. */
+    private void requestTrial() {
+        StoreSource reader = findStoreSource();
+        if (reader != null) {
+            triedStores.add(reader.store);
+        }
+        boolean untracked = scheme == TransferScheme.STORE || !downloader.hasLeader();
+        if ((reader != null || untracked) && downloader.getStores().findStore(triedStores) != null) {
+            startTrial("", reader == null);
+            return;
+        }
+        if (reader != null || untracked) {
+            triedStores.clear();
+        }
+        if (!untracked) {
+            reportTrial(SourceTrial.newBuilder().setEstimatedNanos(monitor.estimateNanos(artifact.getSizeBytes())));
+        } else if (!sparePeers.isEmpty() && !listPeers().contains(sparePeers.peek())) {
+            startTrial(sparePeers.remove(), true);
+        }
+    }
+
+    private boolean startTrial(String peer, boolean tracked) {
+        if (!monitor.startTrial()) {
+            return false;
+        }
+        trial = new Trial(++trialCount, peer, tracked);
+        if (peer.isEmpty()) {
+            StoreSelector.Store store = downloader.getStores().selectStore(triedStores);
+            triedStores.add(store);
+            sources.connectStore(store, trialCount, false);
+        } else {
+            sources.connectPeer(peer, priority, trialCount);
+        }
+        return true;
+    }
+
+    private void endTrial(boolean succeeded) {
+        Trial ending = Objects.requireNonNull(trial);
+        if (succeeded) {
+            LOG.info(
+                    "fetch of {}: {} is much faster than the earlier sources",
+                    getDigest(),
+                    ending.peer().isEmpty() ? "a store" : "peer " + ending.peer());
+            downloader.getMetrics().rerouteCount++;
+            StoreSource reader = findStoreSource();
+            if (reader != null && ending.peer().isEmpty()) {
+                reader.store.avoidStore();
+                sources.removeSources(this::isLastingStoreSource);
+            }
+            // A swarm's peers stay, because they may get faster sources too. A chain's parent would delay its
+            // successors.
+            sources.removeSources(source -> scheme != TransferScheme.SWARM && !isOnTrial(source));
+            triedStores.clear();
+        } else {
+            sources.removeSources(this::isOnTrial);
+        }
+        trial = null;
+        if (ending.tracked()) {
+            reportTrial(SourceTrial.newBuilder()
+                    .setPeer(ending.peer())
+                    .setStage(succeeded ? SourceTrial.Stage.SUCCEEDED : SourceTrial.Stage.FAILED));
+        }
+    }
+
+    private void reportTrial(SourceTrial.Builder message) {
+        if (scheme != TransferScheme.STORE) {
+            downloader.sendToTracker(
+                    SourceRequest.newBuilder().setDigest(getDigest()).setTrial(message));
+        }
+    }
+
     @Nullable
     ChunkRequest planRequest() {
-        ChunkManifest known = manifest;
-        if (known == null || countAssignedChunks() >= getWindowChunks()) {
-            return null;
-        }
-        sources.sort(Comparator.comparingInt(source -> source.assignedChunks.cardinality()));
-        for (ChunkSource source : sources) {
-            int capacity = source.getRequestCapacity(known.getChunkBytes());
-            ChunkPicker.Range range = capacity == 0 ? null : pickChunks(source, capacity);
-            if (range != null) {
-                int endIndex = range.firstIndex() + range.count();
-                source.assignedChunks.set(range.firstIndex(), endIndex);
-                source.reserved = true;
-                sources.remove(source);
-                sources.add(source);
-                return new ChunkRequest(
-                        known.getChunkOffset(endIndex) - known.getChunkOffset(range.firstIndex()), () -> {
-                            source.reserved = false;
-                            if (!source.isClosed()) {
-                                source.requestChunks(known, range.firstIndex(), range.count());
-                            }
-                        });
-            }
-        }
-        return null;
-    }
-
-    private int getWindowChunks() {
-        return priority == FetchPriority.PREFETCH || (leaf && priority != FetchPriority.CRITICAL)
-                ? REDUCED_WINDOW_CHUNKS
-                : Integer.MAX_VALUE;
-    }
-
-    private int countAssignedChunks() {
-        return sources.stream()
-                .mapToInt(source -> source.assignedChunks.cardinality())
-                .sum();
-    }
-
-    private ChunkPicker.@Nullable Range pickChunks(ChunkSource source, int maxCount) {
-        if (scheme != TransferScheme.SWARM) {
-            return picker.pickInOrder(maxCount);
-        }
-        List<BitSet> peerChunks = sources.stream()
-                .map(ChunkSource::getOfferedChunks)
-                .filter(Objects::nonNull)
-                .toList();
-        return source.getPeerAddress() == null
-                ? picker.pickAbsent(peerChunks, maxCount, ThreadLocalRandom.current())
-                : picker.pickRare(source.getOfferedChunks(), peerChunks, ThreadLocalRandom.current());
+        return sources.planRequest(
+                priority == FetchPriority.PREFETCH || (leaf && priority != FetchPriority.CRITICAL)
+                        ? REDUCED_WINDOW_CHUNKS
+                        : Integer.MAX_VALUE);
     }
 
     @Override
     public void onManifest(ChunkSource source, byte[] encoded) {
-        if (manifest != null) {
-            return;
-        }
         try {
-            manifest = ChunkManifest.decodeApproved(encoded, artifact);
-            picker = new ChunkPicker(manifest.getChunkCount());
-            stalledNanos = 0;
-            entry.startWriting(manifest, downloader.getPrefaulter());
+            if (manifest == null) {
+                manifest = ChunkManifest.decodeApproved(encoded, artifact);
+                sources.setManifest(manifest);
+                stalledNanos = 0;
+                entry.startWriting(manifest, downloader.getPrefaulter());
+            }
         } catch (OperationFailedException e) {
             onFailed(source, "its copy is corrupt: " + e.getMessage(), true);
         } catch (IOException e) {
             endFetch("cannot create " + entry.getFile() + ": " + e);
+        }
+        // The reply has named the store's zone, so another store may now rank higher.
+        if (source instanceof StoreSource reader && reader.generation == 0 && !reader.isClosed()) {
+            if (!reader.store.equals(downloader.getStores().selectStore(failedStores.keySet()))) {
+                sources.removeSources(this::isLastingStoreSource);
+            }
+            connectStore();
         }
     }
 
@@ -303,10 +351,10 @@ final class Fetch implements ChunkSource.Listener {
 
     private void storeChunk(int index, ByteBuf data, boolean fromStore) {
         stalledNanos = 0;
-        while (true) {
+        // After a trial has begun, two sources may deliver one chunk.
+        while (!entry.hasChunk(index)) {
             try {
                 entry.writeChunk(index, data, fromStore);
-                break;
             } catch (IOException e) {
                 // Something else may have filled the disk since the room was reserved.
                 if (entry.getFile().toFile().getUsableSpace() >= entry.getUnwrittenBytes()
@@ -335,27 +383,53 @@ final class Fetch implements ChunkSource.Listener {
         String peer = source.getPeerAddress();
         LOG.info("fetch of {}: {} failed: {}", getDigest(), peer == null ? "the store" : "peer " + peer, cause);
         downloader.getMetrics().sourceFailureCount++;
-        removeSource(source);
-        if (peer != null) {
+        boolean onTrial = isOnTrial(source);
+        sources.removeSource(source);
+        if (onTrial) {
+            monitor.abortTrial();
+            endTrial(false);
+        } else if (source instanceof StoreSource reader) {
+            onStoreFailed(reader.store, cause, permanent);
+        } else if (peer != null) {
             failedPeers.add(peer);
             sparePeers.remove(peer);
             requestSources();
-        } else if ((permanent || stalledNanos >= STORE_OUTAGE_NANOS) && sparePeers.isEmpty()) {
-            endFetch("the store failed: " + cause);
-        } else {
-            // A server may close a connection after some requests; only one that fails without progress is an outage.
-            storeFailed = true;
-            retryNanos = storeProgressed ? TICK_NANOS : STORE_RETRY_NANOS;
-            storeProgressed = false;
         }
         downloader.sendRequests();
+    }
+
+    private void onStoreFailed(StoreSelector.Store store, String cause, boolean permanent) {
+        // A server may close a connection after some requests; only one that fails without progress is an outage.
+        boolean progressed = storeProgressed;
+        storeProgressed = false;
+        if (permanent || !progressed) {
+            failedStores.put(store, permanent);
+            if (!permanent) {
+                store.avoidStore();
+            }
+            if (downloader.getStores().findStore(failedStores.keySet()) != null) {
+                sources.removeSources(this::isLastingStoreSource);
+                connectStore();
+                return;
+            }
+            storeFailed = true;
+        }
+        boolean hopeless = permanent && !failedStores.containsValue(false);
+        if ((hopeless || stalledNanos >= STORE_OUTAGE_NANOS) && sparePeers.isEmpty()) {
+            endFetch("the store failed: " + cause);
+        } else {
+            retryNanos = progressed ? TICK_NANOS : STORE_RETRY_NANOS;
+        }
     }
 
     /** {@code deferred} means that this worker holds back the requests of this fetch. */
     void onTick(long elapsedNanos, boolean deferred) {
         boolean awaitingReply = false;
-        for (ChunkSource source : List.copyOf(sources)) {
+        long receivedBytes = 0;
+        for (ChunkSource source : sources.listSources(_ -> true)) {
             awaitingReply |= source.isAwaitingReply();
+            long sourceBytes = source.sampleBytes();
+            receivedBytes += trial == null || isOnTrial(source) ? sourceBytes : 0;
             source.silentNanos = source.isAwaitingReply() ? source.silentNanos + elapsedNanos : 0;
             // The timeout grows, so that peers on a saturated machine or network are not all given up in turn.
             long timeoutNanos = source.getPeerAddress() == null
@@ -375,6 +449,12 @@ final class Fetch implements ChunkSource.Listener {
         if (ended) {
             return;
         }
+        switch (monitor.onTick(elapsedNanos, receivedBytes, stalled, countRemainingBytes())) {
+            case REQUEST_TRIAL -> requestTrial();
+            case KEEP_TRIAL_SOURCE -> endTrial(true);
+            case CLOSE_TRIAL_SOURCE -> endTrial(false);
+            case NONE -> {}
+        }
         if (stalledNanos >= FAILURE_NANOS) {
             endFetch("no chunk arrived for " + FAILURE_NANOS / 1_000_000_000 + " s");
         } else if (awaitingTracker && (trackerWaitNanos == 0 || !downloader.hasLeader())) {
@@ -386,6 +466,13 @@ final class Fetch implements ChunkSource.Listener {
         }
     }
 
+    private long countRemainingBytes() {
+        return artifact.getSizeBytes()
+                - (manifest == null
+                        ? 0
+                        : manifest.getChunkOffset(entry.getWrittenChunks().cardinality()));
+    }
+
     private void endFetch(@Nullable String failure) {
         if (!ended) {
             cancel();
@@ -395,7 +482,7 @@ final class Fetch implements ChunkSource.Listener {
 
     void cancel() {
         ended = true;
-        List.copyOf(sources).forEach(this::removeSource);
+        sources.removeSources(_ -> true);
         downloader.removeFetch(this);
     }
 }

@@ -78,6 +78,11 @@ final class PeerChannel<R extends MessageLite> extends ChannelInboundHandlerAdap
         return channel.writeAndFlush(encodeHeader(channel, header, 0));
     }
 
+    /** Returns how much of a payload has arrived that the listener has yet to get. */
+    int getPartialPayloadBytes() {
+        return payload.readableBytes();
+    }
+
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         if (context.pipeline().get(SslHandler.class) == null) {
@@ -186,6 +191,7 @@ final class PeerChannel<R extends MessageLite> extends ChannelInboundHandlerAdap
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         input.release();
+        payload = Unpooled.EMPTY_BUFFER;
         releasePayloadBuffers();
     }
 

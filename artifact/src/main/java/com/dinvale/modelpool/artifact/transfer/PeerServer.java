@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves chunks to other workers under the upload cap and the CPU budget: by priority, and in turn within one. Confined to the transfer loop. */
+/** Serves chunks to other workers, and to a store that has lost them, under the upload cap and the CPU budget: by priority, and in turn within one. Confined to the transfer loop. */
 final class PeerServer {
     static final int MAX_CONNECTIONS = 256;
     private static final long ANNOUNCEMENT_DELAY_NANOS = 5_000_000;
@@ -31,7 +31,7 @@ final class PeerServer {
     private final TransferMetrics metrics;
     private final CpuBudget budget;
     private final BandwidthCap cap;
-    private final SequencedSet<Upload> uploads = new LinkedHashSet<>();
+    private final SequencedSet<ChunkSender> uploads = new LinkedHashSet<>();
     private final PauseAwareClock clock;
     private Scheduler.@Nullable Timer ticker;
     /** A critical upload does not wait for this timer. */
@@ -60,11 +60,15 @@ final class PeerServer {
 
     void acceptChannel(Channel channel) {
         Upload upload = new Upload(this, channel);
+        channel.pipeline().addLast(new PeerChannel<>(TransferRequest.parser(), 0, upload));
+        addSender(upload, channel);
+    }
+
+    void addSender(ChunkSender sender, Channel channel) {
         if (settings.pacingEnabled()) {
             SendWindow.limitChannel(channel);
         }
-        channel.pipeline().addLast(new PeerChannel<>(TransferRequest.parser(), 0, upload));
-        uploads.add(upload);
+        uploads.add(sender);
         if (ticker == null) {
             long _ = clock.takeElapsedNanos();
             ticker = scheduler.scheduleRepeating(Fetch.TICK_NANOS, this::onTick);
@@ -81,8 +85,8 @@ final class PeerServer {
         }
     }
 
-    void removeUpload(Upload upload) {
-        uploads.remove(upload);
+    void removeSender(ChunkSender sender) {
+        uploads.remove(sender);
     }
 
     @Nullable
@@ -103,7 +107,7 @@ final class PeerServer {
         sendScheduled = true;
         long budgetWaitNanos = 0;
         try {
-            for (Upload upload = selectUpload(); upload != null; upload = selectUpload()) {
+            for (ChunkSender upload = selectUpload(); upload != null; upload = selectUpload()) {
                 if (nextSendNanos - scheduler.getNanos() > 0) {
                     break;
                 }
@@ -136,14 +140,14 @@ final class PeerServer {
         }
     }
 
-    private @Nullable Upload selectUpload() {
-        Upload selected = null;
+    private @Nullable ChunkSender selectUpload() {
+        ChunkSender selected = null;
         FetchPriority sending = FetchPriority.PREFETCH;
-        for (Upload upload : uploads) {
+        for (ChunkSender upload : uploads) {
             if (upload.isSending()) {
                 sending = upload.getPriority().outranks(sending) ? upload.getPriority() : sending;
             } else if ((selected == null || upload.getPriority().outranks(selected.getPriority()))
-                    && upload.findSendableChunk() >= 0) {
+                    && upload.hasSendableChunk()) {
                 selected = upload;
             }
         }
@@ -156,7 +160,7 @@ final class PeerServer {
             announcementsScheduled = true;
             scheduler.schedule(ANNOUNCEMENT_DELAY_NANOS, () -> {
                 announcementsScheduled = false;
-                List.copyOf(uploads).forEach(Upload::sendAnnouncements);
+                List.copyOf(uploads).forEach(ChunkSender::sendAnnouncements);
             });
         }
     }

@@ -26,20 +26,22 @@ final class PeerSource extends ChunkSource implements PeerChannel.Listener<Trans
     private final String address;
     private final ChunkSubscription subscription;
     private final BitSet announcedChunks = new BitSet();
+    private final PeerChannel<TransferReply> frames =
+            new PeerChannel<>(TransferReply.parser(), ChunkManifest.MAX_ENCODED_BYTES, this);
+    private long payloadBytes;
     private boolean manifestReceived;
     private boolean complete;
     private int outstandingCount;
 
-    PeerSource(ChunkSource.Listener listener, String address, ChunkSubscription subscription) {
-        super(listener);
+    PeerSource(ChunkSource.Listener listener, String address, ChunkSubscription subscription, int generation) {
+        super(listener, generation);
         this.address = address;
         this.subscription = subscription;
     }
 
     void connect(Transport transport) {
-        watchConnection(transport.connect(Address.parseAddress(address), opened -> {
-            opened.pipeline().addLast(new PeerChannel<>(TransferReply.parser(), ChunkManifest.MAX_ENCODED_BYTES, this));
-        }));
+        watchConnection(transport.connect(
+                Address.parseAddress(address), opened -> opened.pipeline().addLast(frames)));
     }
 
     @Override
@@ -78,6 +80,11 @@ final class PeerSource extends ChunkSource implements PeerChannel.Listener<Trans
     }
 
     @Override
+    long getReceivedBytes() {
+        return payloadBytes + frames.getPartialPayloadBytes();
+    }
+
+    @Override
     void requestChunks(ChunkManifest manifest, int firstIndex, int count) {
         TransferRequest.Builder request = TransferRequest.newBuilder();
         for (int index = firstIndex; index < firstIndex + count; index++) {
@@ -112,6 +119,7 @@ final class PeerSource extends ChunkSource implements PeerChannel.Listener<Trans
             reportFailure(reply.getRefusal(), true);
             return;
         }
+        payloadBytes += payload.readableBytes();
         complete = reply.getComplete();
         for (int index : reply.getGainedIndexesList()) {
             announcedChunks.set(Objects.checkIndex(index, ChunkManifest.MAX_CHUNK_COUNT));

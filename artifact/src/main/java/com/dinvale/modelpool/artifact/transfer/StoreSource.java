@@ -3,6 +3,7 @@ package com.dinvale.modelpool.artifact.transfer;
 import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.artifact.StoreErrors;
 import com.dinvale.modelpool.artifact.store.StoreEndpoint;
+import com.dinvale.modelpool.artifact.store.StoreRoutes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -10,6 +11,7 @@ import io.netty.channel.*;
 import io.netty.handler.codec.http.*;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.URI;
+import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ final class StoreSource extends ChunkSource {
     private static final int MIN_REQUEST_CHUNKS = 2;
     private static final int MAX_ERROR_BYTES = 4096;
 
+    final StoreSelector.Store store;
     private final StoreEndpoint endpoint;
     private final URI contentUrl;
     /** Null if another source reads the manifest. */
@@ -27,12 +30,14 @@ final class StoreSource extends ChunkSource {
 
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
     private boolean awaitingReply = true;
+    private long receivedBytes;
     private int nextIndex;
     private int endIndex;
 
-    StoreSource(Listener listener, StoreEndpoint endpoint, String digest, boolean readsManifest) {
-        super(listener);
-        this.endpoint = endpoint;
+    StoreSource(Listener listener, StoreSelector.Store store, String digest, boolean readsManifest, int generation) {
+        super(listener, generation);
+        this.store = store;
+        endpoint = store.endpoint;
         contentUrl = endpoint.getContentUrl(digest);
         manifestUrl = readsManifest ? endpoint.getManifestUrl(digest) : null;
     }
@@ -91,6 +96,11 @@ final class StoreSource extends ChunkSource {
     }
 
     @Override
+    long getReceivedBytes() {
+        return receivedBytes;
+    }
+
+    @Override
     void requestChunks(ChunkManifest known, int firstIndex, int count) {
         manifest = known;
         nextIndex = firstIndex;
@@ -120,6 +130,7 @@ final class StoreSource extends ChunkSource {
                     reportError(errorStatus);
                 }
             } else if (part instanceof HttpContent content && !isClosed()) {
+                receivedBytes += content.content().readableBytes();
                 readContent(context, content.content());
                 if (part instanceof LastHttpContent && !isClosed()) {
                     finishResponse();
@@ -134,6 +145,8 @@ final class StoreSource extends ChunkSource {
             if (status != 200 && status != 206) {
                 errorStatus = response.status();
             } else if (manifest == null) {
+                store.zone =
+                        URLDecoder.decode(response.headers().get(StoreRoutes.ZONE_HEADER, ""), StandardCharsets.UTF_8);
                 buffer = Unpooled.buffer(0, ChunkManifest.MAX_ENCODED_BYTES);
             } else if (HttpUtil.getContentLength(response, expectedBytes) != expectedBytes) {
                 reportFailure(

@@ -12,6 +12,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.*;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,8 @@ public final class TransferEngine {
     private final ResidentFiles residentFiles;
     private final ChunkVerifier verifier;
     private final Downloader downloader;
+    private final PeerServer server;
+    private final Set<String> uploadingDigests = new HashSet<>();
     private final Transport.Listener listener;
     private final Address advertisedAddress;
     /** A leader has been told what the cache holds. */
@@ -71,13 +74,14 @@ public final class TransferEngine {
         downloader = new Downloader(
                 transport,
                 settings,
+                node.zone(),
                 cache,
                 verifier,
                 new PagePrefaulter(threadInitializer, () -> !budget.isLimited()),
                 metrics,
                 budget,
                 tracker);
-        PeerServer server = new PeerServer(loop, settings, cache, metrics, budget);
+        server = new PeerServer(loop, settings, cache, metrics, budget);
         listener = transport.listen(
                 node.getListenAddress(settings.port()),
                 TlsCredentials.Usage.NODE_SERVER,
@@ -195,6 +199,29 @@ public final class TransferEngine {
 
     public void onTrackerReply(TrackerReply reply) {
         downloader.onTrackerReply(reply);
+    }
+
+    /** Uploads a cached artifact to a bundled store, unless that is under way. The leader asks again after a failure. */
+    public void repairStore(StoreUpload upload) {
+        String digest = upload.getArtifact().getDigest();
+        CacheEntry entry = cache.findEntry(digest);
+        if (entry == null || !entry.isComplete() || entry.isDamaged() || uploadingDigests.contains(digest)) {
+            return;
+        }
+        try {
+            // The open file outlasts an eviction.
+            FileChannel file = FileChannel.open(entry.getFile());
+            uploadingDigests.add(digest);
+            new StoreRepair(
+                            server,
+                            downloader.getStores().selectStore(List.of()),
+                            upload,
+                            file,
+                            () -> uploadingDigests.remove(digest))
+                    .connect();
+        } catch (IOException e) {
+            server.reportDamage(entry, e.toString());
+        }
     }
 
     private void reportDropped(String digest) {

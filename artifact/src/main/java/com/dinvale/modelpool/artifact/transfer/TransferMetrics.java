@@ -13,6 +13,7 @@ final class TransferMetrics {
     long corruptFileCount;
     long corruptChunkCount;
     long sourceFailureCount;
+    long rerouteCount;
     long fetchCount;
     long fetchNanos;
     long failedFetchCount;
@@ -40,6 +41,8 @@ final class TransferMetrics {
                 (double) metrics.corruptChunkCount);
         addCounter(registry, "source.failures", "Failed reads from a peer or the store", metrics ->
                 (double) metrics.sourceFailureCount);
+        addCounter(registry, "reroutes", "Fetches that moved to a much faster source", metrics ->
+                (double) metrics.rerouteCount);
         addCounter(registry, "fetches", "Completed fetches", metrics -> (double) metrics.fetchCount);
         addCounter(registry, "fetch.seconds", "Time that completed fetches took", metrics -> metrics.fetchNanos / 1e9);
         addCounter(registry, "fetch.failures", "Failed fetches", metrics -> (double) metrics.failedFetchCount);

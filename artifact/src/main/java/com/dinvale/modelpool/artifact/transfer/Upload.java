@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The serving end of a connection between workers: one peer's subscription to one artifact. */
-final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.Subscriber {
+final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.Subscriber, ChunkSender {
     private static final int MAX_REQUESTED_CHUNKS = 64;
     private static final long IDLE_TIMEOUT_NANOS = 120_000_000_000L;
     private static final Logger LOG = LoggerFactory.getLogger(Upload.class);
@@ -129,23 +129,31 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
         }
     }
 
-    void sendAnnouncements() {
+    @Override
+    public void sendAnnouncements() {
         if (!gained.isEmpty() && !writing) {
             PeerChannel.sendHeader(channel, createReply().build());
         }
     }
 
-    FetchPriority getPriority() {
+    @Override
+    public FetchPriority getPriority() {
         return FetchPriority.of(subscription.getPriority(), subscription.getPrefetch());
     }
 
     /** Returns whether a chunk is on its way to a peer that has asked for one within the last two ticks. */
-    boolean isSending() {
+    @Override
+    public boolean isSending() {
         return writing && idleNanos < 2 * Fetch.TICK_NANOS;
     }
 
+    @Override
+    public boolean hasSendableChunk() {
+        return findSendableChunk() >= 0;
+    }
+
     /** Returns the first requested chunk that can be sent now, or -1. */
-    int findSendableChunk() {
+    private int findSendableChunk() {
         if (entry != null && !writing && channel.isActive()) {
             for (int index : requested) {
                 if (entry.hasChunk(index)) {
@@ -156,8 +164,8 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
         return -1;
     }
 
-    /** Sends the chunk of {@link #findSendableChunk}, and returns its length. */
-    int sendChunk() {
+    @Override
+    public int sendChunk() {
         int index = findSendableChunk();
         if (entry == null || manifest == null || file == null || index < 0) {
             throw new IllegalStateException("no chunk can be sent");
@@ -182,7 +190,8 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
     }
 
     /** Tells a peer that waits that this worker is alive, so that only the child of a stopped worker gives up. */
-    void onTick(long elapsedNanos) {
+    @Override
+    public void onTick(long elapsedNanos) {
         idleNanos += elapsedNanos;
         if (idleNanos > IDLE_TIMEOUT_NANOS) {
             channel.close();
@@ -209,7 +218,7 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
 
     @Override
     public void onClosed(String cause) {
-        server.removeUpload(this);
+        server.removeSender(this);
         if (entry != null) {
             entry.getSubscribers().remove(this);
         }

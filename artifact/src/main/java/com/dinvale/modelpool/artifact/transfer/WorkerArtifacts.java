@@ -28,7 +28,6 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
     private final NodeLoop loop = new NodeLoop("artifact");
     private final Executor workerLoop;
     private final TransferEngine engine;
-    private final StoreUploader uploader;
 
     private volatile boolean closed;
 
@@ -43,8 +42,6 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
             Consumer<TrackerRequest> tracker,
             Runnable threadInitializer) {
         this.workerLoop = workerLoop;
-        uploader = new StoreUploader(settings.store().url(), node, threadInitializer);
-
         try {
             engine = new TransferEngine(
                     loop,
@@ -104,7 +101,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
 
     public void onTrackerReply(TrackerReply reply) {
         submitTask(
-                reply.hasUpload() ? () -> uploader.startUpload(reply.getUpload()) : () -> engine.onTrackerReply(reply));
+                reply.hasUpload() ? () -> engine.repairStore(reply.getUpload()) : () -> engine.onTrackerReply(reply));
     }
 
     private void submitTask(Runnable task) {

@@ -29,6 +29,7 @@ public final class RunPhases {
                 pool.workers(),
                 pool.gateways(),
                 workload.listNodeIds(NodeRole.CONTROLLER).size(),
+                1,
                 pool.zones(),
                 pool.workerSlots(),
                 workload.computeWorkerMemoryBytes(),

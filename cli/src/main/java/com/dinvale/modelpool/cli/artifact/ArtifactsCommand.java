@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.*;
 import picocli.CommandLine.Command;
@@ -96,8 +97,8 @@ public final class ArtifactsCommand {
         @Override
         int runTask(ArtifactStore store) {
             Map<String, List<String>> approvals = readApprovals();
-            String format = "%-71s  %12s  %8s  %s";
-            printText(format.formatted("DIGEST", "BYTES", "IDLE", "APPROVED FOR"));
+            String format = "%-71s  %12s  %8s  %-24s  %s";
+            printText(format.formatted("DIGEST", "BYTES", "IDLE", "APPROVED FOR", "COPIES"));
             for (StoredArtifact artifact : store.listArtifacts()) {
                 List<String> models = approvals.getOrDefault(artifact.digest(), List.of());
                 long minutes = artifact.idleSeconds() / 60;
@@ -108,10 +109,12 @@ public final class ArtifactsCommand {
                         artifact.digest(),
                         artifact.sizeBytes(),
                         idle,
-                        models.isEmpty() ? "-" : String.join(",", models)));
+                        models.isEmpty() ? "-" : String.join(",", models),
+                        artifact.copyCount()));
                 models.forEach(addEntry(artifact.digest())
                         .put("size_bytes", artifact.sizeBytes())
                         .put("idle_seconds", artifact.idleSeconds())
+                        .put("copies", artifact.copyCount())
                         .putArray("models")::add);
             }
             return 0;
@@ -120,7 +123,8 @@ public final class ArtifactsCommand {
 
     @Command(
             name = "verify",
-            description = "Read artifacts and check them against their digests; exit 1 if one is damaged or missing.")
+            description =
+                    "Read every copy of the artifacts and check it against its digest; exit 1 if one is damaged or missing.")
     static final class Verify extends StoreTask {
         @Parameters(paramLabel = "DIGEST", description = "Digests to check (default: every stored or approved one).")
         List<String> digests = new ArrayList<>();
@@ -134,22 +138,25 @@ public final class ArtifactsCommand {
                 store.listArtifacts().forEach(artifact -> selected.add(artifact.digest()));
             }
             int status = 0;
+            Set<String> warnings = new ConcurrentSkipListSet<>();
             for (Map.Entry<String, String> result : selected.stream()
                     .gather(Gatherers.mapConcurrent(
-                            ArtifactStore.CONCURRENT_TRANSFERS, digest -> Map.entry(digest, findDamage(store, digest))))
+                            ArtifactStore.CONCURRENT_TRANSFERS,
+                            digest -> Map.entry(digest, findDamage(store, digest, warnings))))
                     .toList()) {
                 boolean intact = result.getValue().isEmpty();
                 printText(result.getKey() + (intact ? "  OK" : "  FAILED: " + result.getValue()));
                 addEntry(result.getKey()).put("intact", intact).put("error", intact ? null : result.getValue());
                 status = intact ? status : 1;
             }
+            warnings.forEach(warning -> System.err.println("modelpool: warning: " + warning));
             return status;
         }
 
-        /** Returns an empty string if the artifact is intact. */
-        private static String findDamage(ArtifactStore store, String digest) {
+        /** Returns an empty string if the artifact is intact, and then adds what could not be checked to {@code warnings}. */
+        private static String findDamage(ArtifactStore store, String digest, Set<String> warnings) {
             try {
-                store.verifyArtifact(digest);
+                warnings.addAll(store.verifyArtifact(digest));
                 return "";
             } catch (OperationFailedException e) {
                 return String.valueOf(e.getMessage());
@@ -200,10 +207,8 @@ public final class ArtifactsCommand {
             long startNanos = System.nanoTime();
             Map<String, List<String>> approvals = readApprovals(client);
             store.findDeletionConflict(client.getJson("/v1/store")
-                            .path("registration_id")
-                            .stringValueOpt()
-                            .orElseThrow(() -> new OperationFailedException(
-                                    "the leader runs an older release; upgrade every controller first")))
+                            .required("registration_id")
+                            .asString())
                     .ifPresent(conflict -> {
                         throw new OperationFailedException(conflict);
                     });

@@ -19,7 +19,8 @@ public class StoreOptions {
     @Option(
             names = "--store",
             paramLabel = "URL",
-            description = "The artifact store: http(s)://HOST:PORT or s3://BUCKET/PREFIX.")
+            description =
+                    "The artifact stores: http(s)://HOST:PORT of each, separated by commas, or s3://BUCKET/PREFIX.")
     @Nullable
     String url;
 
@@ -51,7 +52,7 @@ public class StoreOptions {
     /** Returns the options that a client needs to reach the same store, without credentials. */
     public Map<String, String> describeLocation() {
         StoreLocation location = createLocation();
-        Map<String, String> fields = new TreeMap<>(Map.of("url", location.url().toString()));
+        Map<String, String> fields = new TreeMap<>(Map.of("url", location.formatUrls()));
         if (location.isS3()) {
             fields.put("s3_region", s3Region);
             if (s3Endpoint != null) {

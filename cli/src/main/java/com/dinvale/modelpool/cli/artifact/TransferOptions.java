@@ -45,10 +45,6 @@ public final class TransferOptions extends StoreOptions {
     @Option(names = "--no-artifact-cache", description = "Delete an artifact as soon as no replica uses it.")
     boolean cacheDisabled;
 
-    // Has no effect. Release 0.2.1 documented it, and a worker that is given it must still start.
-    @Option(names = "--no-transfer-priorities", hidden = true)
-    boolean prioritiesDisabled;
-
     // Lifts the limit of 256 KiB per connection and round trip, and is off because the queue that then forms delays
     // requests. Turn it on if workers are more than about 3 ms apart: journal/transfer-pacing.md.
     @Option(names = "--no-transfer-pacing", description = "Do not limit the bytes that an upload has in flight.")

@@ -56,6 +56,10 @@ public final class UpCommand implements Runnable {
     @Nullable
     Integer controllers;
 
+    @Option(names = "--stores", paramLabel = "N", description = "Number of artifact stores: 1, 3 or 5 (default: 1).")
+    @Nullable
+    Integer stores;
+
     @Option(
             names = "--zones",
             paramLabel = "N",
@@ -83,7 +87,7 @@ public final class UpCommand implements Runnable {
             names = "--store-bandwidth",
             paramLabel = "SIZE",
             converter = Converters.Size.class,
-            description = "Bytes per second that the store sends (default: 10GB).")
+            description = "Bytes per second that each store sends (default: 10GB).")
     @Nullable
     Long storeBandwidth;
 
@@ -148,6 +152,8 @@ public final class UpCommand implements Runnable {
     }
 
     private ClusterSpec createSpec(ClusterSpec saved) {
+        int storeCount = requireNonNullElse(stores, saved.stores());
+        ClusterSpec.checkStoreCount(storeCount);
         boolean useNamespaces = namespaces || saved.namespaces();
         boolean useTls = tls || saved.tls();
         Map<String, List<String>> nodeOptions = new HashMap<>(saved.nodeOptions());
@@ -168,6 +174,7 @@ public final class UpCommand implements Runnable {
                 requireNonNullElse(workers, saved.workers()),
                 requireNonNullElse(gateways, saved.gateways()),
                 requireNonNullElse(controllers, saved.controllers()),
+                storeCount,
                 requireNonNullElse(zones, saved.zones()),
                 requireNonNullElse(workerSlots, saved.workerSlots()),
                 requireNonNullElse(workerMemory, saved.workerMemory()),

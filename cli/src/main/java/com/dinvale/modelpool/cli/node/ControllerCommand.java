@@ -3,7 +3,6 @@ package com.dinvale.modelpool.cli.node;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
-import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.client.ArtifactStores;
 import com.dinvale.modelpool.cli.artifact.StoreOptions;
@@ -16,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -76,20 +74,7 @@ public final class ControllerCommand extends NodeCommand {
         if (peers.isEmpty()) {
             return Map.of(id, settings.getAdvertisedAddress(raftPort));
         }
-        Map<String, Address> addresses = new TreeMap<>();
-        for (String peer : peers) {
-            String[] parts = peer.strip().split("=", 2);
-            if (parts.length != 2 || !ModelSchema.NAME.matcher(parts[0]).matches()) {
-                throw new InvalidInputException("--peers has '" + peer + "'; expected ID=HOST:PORT");
-            }
-            Address address = Address.parseAddress(parts[1]);
-            if (addresses.containsValue(address) || addresses.put(parts[0], address) != null) {
-                throw new InvalidInputException("--peers repeats the id or the address of '" + peer + "'");
-            }
-        }
-        if (!addresses.containsKey(id)) {
-            throw new InvalidInputException("--peers has " + addresses.keySet() + ", but not --id " + id);
-        }
+        Map<String, Address> addresses = PeerLists.parsePeers("--peers", peers, id);
         if (addresses.size() > MemberRoutes.MAX_MEMBERS) {
             throw new InvalidInputException(
                     "--peers has " + addresses.size() + " controllers; the limit is " + MemberRoutes.MAX_MEMBERS);

@@ -33,8 +33,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the cluster registered in its store, and has workers upload the approved artifacts that the bundled store has
- * lost. The store checks each upload against its digest, so a damaged cache costs only another attempt.
+ * Keeps the cluster registered in its store, and has workers upload the approved artifacts of which no bundled store has
+ * an intact copy. The store checks each upload against its digest, so a damaged cache costs only another attempt.
  */
 public final class StoreMaintenance implements LeaderService {
     private static final Duration CHECK_PERIOD = Duration.ofSeconds(10);
@@ -111,6 +111,7 @@ public final class StoreMaintenance implements LeaderService {
             return new Loss(List.of(), "");
         }
         Map<String, Long> storedSizes = store.listArtifacts().stream()
+                .filter(artifact -> artifact.copyCount() > 0)
                 .collect(Collectors.toMap(StoredArtifact::digest, StoredArtifact::sizeBytes));
         List<ApprovedArtifact> lost = PoolChange.indexArtifacts(policy).values().stream()
                 .filter(artifact -> storedSizes.getOrDefault(artifact.getDigest(), -1L) != artifact.getSizeBytes())
@@ -157,7 +158,9 @@ public final class StoreMaintenance implements LeaderService {
     private void requestUpload(ApprovedArtifact artifact, String grant) {
         int index = getLastAttempt(artifact).index() + 1;
         List<NodeSession> holders = findHolders(artifact);
-        NodeSession holder = holders.get(index % holders.size());
+        // The digest spreads the first attempts over the workers.
+        NodeSession holder =
+                holders.get(Math.floorMod((long) artifact.getDigest().hashCode() + index, holders.size()));
         Duration timeout = UPLOAD_TIMEOUT.plusSeconds(artifact.getSizeBytes() / UPLOAD_BYTES_PER_SECOND);
         attemptsByDigest.put(artifact.getDigest(), new Attempt(index, loop.getNanos() + timeout.toNanos()));
         LOG.warn(

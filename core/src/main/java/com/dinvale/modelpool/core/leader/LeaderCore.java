@@ -99,6 +99,7 @@ public final class LeaderCore implements AutoCloseable {
             tracker.addWorker(
                     id,
                     hello.getWorker().getArtifactAddress(),
+                    hello.getWorker().getZone(),
                     planner.getWorkers().connectWorker(id, hello.getWorker())::isResponsive,
                     reply -> host.sendMessage(
                             id, ControllerMessage.newBuilder().setTracker(reply).build()));

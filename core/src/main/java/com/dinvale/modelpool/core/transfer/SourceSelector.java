@@ -1,13 +1,19 @@
 package com.dinvale.modelpool.core.transfer;
 
-import com.dinvale.modelpool.core.transfer.Tracker.Holders;
 import com.dinvale.modelpool.core.transfer.Tracker.Peer;
-import java.util.*;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the peers of one fetch from the workers that have or fetch its artifact. */
+/**
+ * Chooses the peers of one fetch, from its own zone unless a method says otherwise. An origin is a seed, or an importer:
+ * a worker that reads the store or another zone.
+ */
 final class SourceSelector {
     private static final int SPARE_PEERS = 2;
     /** A reader brings in about half of what its link carries, and may be slow: journal/swarm-throughput.md. */
@@ -17,194 +23,201 @@ final class SourceSelector {
     /** A seed counts for less, because it usually serves the model whose demand has caused the fetches. */
     private static final int MEMBERS_PER_SEED = 2;
 
-    // Costs in forwarding hops. A second upload halves the rate of two whole chains, so only a very long chain
-    // branches.
-    private static final int UPLOAD_COST = 512;
-    private static final int OTHER_FETCH_COST = 32;
-    private static final int PROTECTED_COST = 64;
-    /** In a swarm, a protected worker counts as having this many more uploads. */
-    private static final int PROTECTED_UPLOADS = 3;
-
     private final TrackedFetch fetch;
     private final Holders holders;
+    private final Holders.Zone zone;
+    private final Holders.Swarm swarm;
+    private final SourceCost uploadCost;
+    private final long nowNanos;
     private final RandomGenerator random;
-    private final List<Peer> seeds = new ArrayList<>();
-    private final List<Peer> fetchers = new ArrayList<>();
 
     SourceSelector(TrackedFetch fetch, Holders holders, long nowNanos, RandomGenerator random) {
         this.fetch = fetch;
         this.holders = holders;
+        this.nowNanos = nowNanos;
         this.random = random;
-        for (Peer peer : holders.complete().values()) {
-            if (isEligible(peer, nowNanos)) {
-                seeds.add(peer);
-            }
-        }
-        for (TrackedFetch other : holders.fetches().values()) {
-            // Prefetches yield to all other work, so they form chains and swarms of their own.
-            if (!other.equals(fetch)
-                    && other.isPrefetch() == fetch.isPrefetch()
-                    && isEligible(other.worker, nowNanos)) {
-                fetchers.add(other.worker);
-            }
-        }
+        zone = holders.getZone(fetch.worker);
+        swarm = zone.getSwarm(fetch);
+        uploadCost = fetch.isCritical() ? SourceCost.UPLOADS : SourceCost.WEIGHTED_UPLOADS;
     }
 
-    private boolean isEligible(Peer peer, long nowNanos) {
-        return peer.isUsable(nowNanos) && !fetch.excludedPeers.contains(peer.address);
+    private boolean isEligible(Peer peer) {
+        return !peer.equals(fetch.worker)
+                && peer.isUsable(nowNanos)
+                && (fetch.storeFailed || !peer.isSlow(nowNanos))
+                && !fetch.excludedPeers.contains(peer.address);
     }
 
-    int getDepth(Peer peer) {
-        TrackedFetch other = holders.fetches().get(peer.address);
-        return other == null ? 0 : other.depth;
+    private boolean isNewSource(Peer peer) {
+        return isEligible(peer) && !fetch.peers.contains(peer.address);
+    }
+
+    /** Returns whether {@code peer}, which was chosen earlier for this fetch or a neighbour, may serve it now. */
+    boolean isUsableSource(Peer peer) {
+        TrackedFetch other = peer.fetches.get(fetch.digest);
+        return isEligible(peer) && (peer.cachedDigests.contains(fetch.digest) || swarm.fetches.contains(other));
+    }
+
+    private Stream<Peer> findCheapest(Stream<PeerSet> sets, SourceCost cost, int limit, Predicate<Peer> filter) {
+        return sets.flatMap(set -> Stream.ofNullable(set.findCheapest(cost, limit, filter)));
+    }
+
+    private @Nullable Peer selectCheapest(Stream<Peer> candidates, SourceCost cost) {
+        return candidates
+                .min(Comparator.comparingInt(peer -> cost.computeCost(peer, fetch.digest)))
+                .orElse(null);
+    }
+
+    private static Stream<PeerSet> streamSeeds(Holders.Zone source) {
+        return Stream.of(source.seeds, source.protectedSeeds);
+    }
+
+    /** A protected seed uploads only for a critical fetch, or if the store has failed. */
+    private Stream<PeerSet> streamSpareSeeds(Holders.Zone source) {
+        return fetch.isCritical() || fetch.storeFailed ? streamSeeds(source) : Stream.of(source.seeds);
+    }
+
+    private Stream<Holders.Zone> streamOtherZones() {
+        return holders.listZones().stream().filter(other -> !other.equals(zone));
+    }
+
+    private List<Peer> listImporters() {
+        return swarm.importers.stream().filter(this::isEligible).toList();
     }
 
     /** Returns the nearest peer whose upload link is free, never one that gets its chunks through this fetch. */
     @Nullable
-    Peer selectChainParent(boolean repeated) {
-        Set<String> descendants = repeated || fetch.worker.getUploadCount() > 0 ? findDescendants() : Set.of();
-        Peer best = null;
-        int bestCost = Integer.MAX_VALUE;
-        for (List<Peer> candidates : List.of(seeds, fetchers)) {
-            for (Peer peer : candidates) {
-                int otherFetchCount = peer.fetches.containsKey(fetch.digest) ? peer.fetches.size() - 1 : 0;
-                int cost = UPLOAD_COST * peer.getUploadCount()
-                        + OTHER_FETCH_COST * otherFetchCount
-                        + (peer.isProtected() ? PROTECTED_COST : 0)
-                        + getDepth(peer);
-                if (cost < bestCost && !descendants.contains(peer.address)) {
-                    best = peer;
-                    bestCost = cost;
-                }
-            }
-        }
-        return best;
+    Peer selectChainParent() {
+        Set<Peer> descendants = holders.findDescendants(fetch.worker);
+        return selectCheapest(
+                findCheapest(
+                        Stream.concat(streamSeeds(zone), Stream.of(swarm.members)),
+                        SourceCost.CHAIN,
+                        SourceCost.UNAVAILABLE,
+                        peer -> isEligible(peer) && !descendants.contains(peer)),
+                SourceCost.CHAIN);
     }
 
-    private Set<String> findDescendants() {
-        Map<String, List<String>> children = new HashMap<>();
-        holders.fetches()
-                .forEach((address, other) ->
-                        other.peers.forEach(parent -> children.computeIfAbsent(parent, unused -> new ArrayList<>())
-                                .add(address)));
-        Set<String> descendants = new HashSet<>();
-        Deque<String> pending = new ArrayDeque<>(List.of(fetch.worker.address));
-        while (!pending.isEmpty()) {
-            children.getOrDefault(pending.remove(), List.of()).stream()
-                    .filter(descendants::add)
-                    .forEach(pending::add);
-        }
-        return descendants;
-    }
-
-    /** Returns whether some usable worker has the whole artifact or reads it from the store. */
     boolean hasOrigin() {
-        return !listOrigins().isEmpty();
+        return hasSpareSeed() || !listImporters().isEmpty();
+    }
+
+    private boolean hasSpareSeed() {
+        return streamSpareSeeds(zone)
+                .anyMatch(seeds -> seeds.findCheapest(uploadCost, SourceCost.UNAVAILABLE, this::isEligible) != null);
     }
 
     /** Returns whether this fetch should read the store, because the swarm has no origin or too few for its size. */
     boolean needsStoreReader() {
-        List<Peer> readers = listStoreReaders();
         if (fetch.storeFailed || fetch.worker.isProtected()) {
-            return listSpareSeeds().isEmpty() && readers.isEmpty();
+            return !hasOrigin();
         }
-        int readerCount =
-                (int) readers.stream().filter(peer -> !peer.isProtected()).count();
+        List<Peer> readers = listImporters();
+        long readerCount = readers.stream().filter(peer -> !peer.isProtected()).count();
+        long seedCount = hasSpareSeed()
+                ? streamSpareSeeds(zone).mapToInt(PeerSet::getSize).sum()
+                : 0;
         return readers.size() < MAX_STORE_READERS
-                && fetchers.size()
-                        >= MEMBERS_PER_READER * readerCount
-                                + MEMBERS_PER_SEED * listSpareSeeds().size();
-    }
-
-    /** Returns the seeds that may upload. A protected one does only for a critical fetch, or if the store has failed. */
-    private List<Peer> listSpareSeeds() {
-        return seeds.stream()
-                .filter(seed -> !seed.isProtected() || fetch.isCritical() || fetch.storeFailed)
-                .toList();
-    }
-
-    private List<Peer> listOrigins() {
-        return Stream.concat(listSpareSeeds().stream(), listStoreReaders().stream())
-                .toList();
+                && swarm.fetches.size() > MEMBERS_PER_READER * readerCount + MEMBERS_PER_SEED * seedCount;
     }
 
     /** Returns any origin with the fewest uploads, for a fetch that has stalled. */
     @Nullable
     Peer selectRescueOrigin() {
-        return selectIdlePeer(Stream.concat(seeds.stream(), listStoreReaders().stream()), Integer.MAX_VALUE);
+        return selectOrigin(streamSeeds(zone), SourceCost.UNAVAILABLE);
     }
 
-    private List<Peer> listStoreReaders() {
-        return fetchers.stream()
-                .filter(peer -> Objects.requireNonNull(peer.fetches.get(fetch.digest)).readsStore)
-                .toList();
-    }
-
-    /** Returns those of {@code addresses} that may still serve this fetch. */
-    List<String> filterEligible(List<String> addresses) {
-        return Stream.concat(seeds.stream(), fetchers.stream())
-                .map(peer -> peer.address)
-                .filter(addresses::contains)
-                .toList();
-    }
-
-    /** Returns the origin, or else any peer, with the fewest uploads, if it has fewer than {@code uploadLimit}. */
+    /** Returns the origin with the fewest uploads, if it has fewer than {@code uploadLimit}. */
     @Nullable
-    Peer selectIdlePeer(boolean originOnly, int uploadLimit) {
-        return selectIdlePeer(originOnly ? listOrigins().stream() : streamMembers(), uploadLimit);
+    Peer selectIdleOrigin(int uploadLimit) {
+        return selectOrigin(streamSpareSeeds(zone), uploadLimit);
     }
 
-    private @Nullable Peer selectIdlePeer(Stream<Peer> candidates, int uploadLimit) {
-        return candidates
-                .filter(peer -> computeUploadLoad(peer) < uploadLimit && !fetch.peers.contains(peer.address))
-                .min(Comparator.comparingInt(this::computeUploadLoad))
-                .orElse(null);
+    private @Nullable Peer selectOrigin(Stream<PeerSet> seeds, int uploadLimit) {
+        return selectCheapest(
+                Stream.concat(
+                        findCheapest(seeds, uploadCost, uploadLimit, this::isNewSource),
+                        swarm.importers.stream()
+                                .filter(peer ->
+                                        isNewSource(peer) && uploadCost.computeCost(peer, fetch.digest) < uploadLimit)),
+                uploadCost);
     }
 
-    private int computeUploadLoad(Peer peer) {
-        return peer.getUploadCount() + (peer.isProtected() && !fetch.isCritical() ? PROTECTED_UPLOADS : 0);
-    }
-
-    /** Returns the fetching peers that are not leaves. */
-    private Stream<Peer> streamMembers() {
-        return fetchers.stream().filter(peer -> !Objects.requireNonNull(peer.fetches.get(fetch.digest)).leaf);
-    }
-
-    /** Returns the unprotected peer with the fewest uploads among those that serve fewer than {@code leafLimit} leaves. */
+    /** Returns the fetching peer with the fewest uploads that is not a leaf. */
     @Nullable
-    Peer selectLeafSource(int leafLimit) {
+    Peer selectIdleMember() {
+        return swarm.members.findCheapest(uploadCost, SourceCost.UNAVAILABLE, this::isNewSource);
+    }
+
+    /** Returns the unprotected peer with the fewest uploads; if {@code limited}, only one that has room for a leaf. */
+    @Nullable
+    Peer selectLeafSource(boolean limited) {
         // A reader announces each chunk from the store to one peer only, which must forward it.
-        List<Peer> readers = listStoreReaders();
-        return Stream.concat(seeds.stream(), streamMembers())
-                .filter(peer -> !peer.isProtected()
-                        && !readers.contains(peer)
-                        && peer.getLeafUploadCount() < leafLimit
-                        && !fetch.peers.contains(peer.address))
-                .min(Comparator.comparingInt(peer -> peer.getLeafUploadCount() + peer.getUploadCount()))
+        return selectCheapest(
+                findCheapest(
+                        Stream.of(zone.seeds, swarm.members),
+                        SourceCost.LEAF_UPLOADS,
+                        limited ? SourceCost.LEAVES_FULL : SourceCost.UNAVAILABLE,
+                        peer -> isNewSource(peer) && !swarm.importers.contains(peer)),
+                SourceCost.LEAF_UPLOADS);
+    }
+
+    /** Returns the seed in another zone with the fewest uploads. */
+    @Nullable
+    Peer selectRemoteSeed() {
+        return selectCheapest(
+                findCheapest(
+                        streamOtherZones().flatMap(SourceSelector::streamSeeds),
+                        uploadCost,
+                        SourceCost.UNAVAILABLE,
+                        this::isNewSource),
+                uploadCost);
+    }
+
+    /** Returns a random seed, of this zone or else of the others, that is in no trial and has had none with this fetch. */
+    @Nullable
+    Peer drawTrialSeed(boolean remote) {
+        return (remote ? streamOtherZones() : Stream.of(zone))
+                .flatMap(this::streamSpareSeeds)
+                .flatMap(this::drawPeers)
+                .filter(peer ->
+                        isNewSource(peer) && !peer.isInTrial(nowNanos) && !fetch.triedSources.contains(peer.address))
+                .findFirst()
                 .orElse(null);
+    }
+
+    private Stream<Peer> drawPeers(PeerSet peers) {
+        return Stream.generate(() -> peers.drawPeer(random))
+                .limit(peers.getSize() == 0 ? 0 : 2 * SPARE_PEERS)
+                .map(Objects::requireNonNull);
     }
 
     /** Returns a random other member of the swarm that could fetch from this one, or null if the draw was not one. */
     @Nullable
     TrackedFetch drawSwarmMember() {
-        TrackedFetch other = fetchers.isEmpty()
-                ? null
-                : holders.fetches().get(fetchers.get(random.nextInt(fetchers.size())).address);
+        Peer peer = swarm.members.drawPeer(random);
+        TrackedFetch other = peer == null || !isEligible(peer) ? null : peer.fetches.get(fetch.digest);
         return other != null
                         && other.scheme == fetch.scheme
-                        && !other.leaf
                         && !other.peers.contains(fetch.worker.address)
                         && !other.excludedPeers.contains(fetch.worker.address)
                 ? other
                 : null;
     }
 
+    /** Returns a few seeds, those of this zone first. */
     List<String> selectSpares() {
-        return seeds.isEmpty()
-                ? List.of()
-                : random.ints(SPARE_PEERS, 0, seeds.size())
-                        .distinct()
-                        .mapToObj(index -> seeds.get(index).address)
-                        .toList();
+        List<PeerSet> sets = Stream.concat(Stream.of(zone), streamOtherZones())
+                .flatMap(SourceSelector::streamSeeds)
+                .filter(seeds -> seeds.getSize() > 0)
+                .limit(SPARE_PEERS)
+                .toList();
+        return Stream.concat(
+                        sets.stream().flatMap(this::drawPeers).filter(this::isEligible),
+                        findCheapest(sets.stream(), uploadCost, SourceCost.UNAVAILABLE, this::isEligible))
+                .map(peer -> peer.address)
+                .distinct()
+                .limit(SPARE_PEERS)
+                .toList();
     }
 }

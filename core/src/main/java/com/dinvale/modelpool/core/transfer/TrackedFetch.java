@@ -15,10 +15,15 @@ final class TrackedFetch {
     final List<String> countedPeers = new ArrayList<>();
     /** The peers that have failed this fetch. */
     final Set<String> excludedPeers = new HashSet<>();
+    /** The sources that this fetch has had on trial; an empty string stands for the store. */
+    final Set<String> triedSources = new HashSet<>();
 
+    final long startNanos;
     List<String> sparePeers = List.of();
     /** The fetch reads the store. */
     boolean readsStore;
+    /** The store has won a trial against the fetch's peers. */
+    boolean prefersStore;
     /** The store has failed this fetch. */
     boolean storeFailed;
     /** The fetch is not given to others as a source. Changes only while {@code countedPeers} is empty. */
@@ -26,7 +31,8 @@ final class TrackedFetch {
     /** Forwarding hops from a whole copy, when the fetch was last planned. */
     int depth;
 
-    TrackedFetch(Tracker.Peer worker, SourceRequest request) {
+    TrackedFetch(Tracker.Peer worker, SourceRequest request, long startNanos) {
+        this.startNanos = startNanos;
         this.worker = worker;
         digest = request.getDigest();
         scheme = request.getScheme();

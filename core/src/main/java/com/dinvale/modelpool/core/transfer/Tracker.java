@@ -6,18 +6,22 @@ import java.util.*;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's view of which workers have or fetch each artifact. It gives every fetch its sources: peers where there are
- * any, and otherwise the store. Its state is only advice, which a new leader learns from the workers.
+ * The leader's view of which workers have or fetch each artifact. It gives every fetch its sources: peers in its zone where
+ * there are any, otherwise the store, and other zones if that fails. Its state is only advice, which a new leader learns
+ * from the workers.
  */
 public final class Tracker {
-    private static final int SWARM_DEGREE = 4;
-    /** Leaves at most double the uploads of a swarm's member. */
-    private static final int MAX_LEAF_UPLOADS = SWARM_DEGREE;
+    static final int SWARM_DEGREE = 4;
 
     private static final long SUSPICION_NANOS = 2_000_000_000;
+    /** For this long, new fetches avoid a seed that has lost against another source. */
+    private static final long SLOW_SEED_NANOS = 30_000_000_000L;
+    /** The address that stands for the store in a trial. */
+    private static final String STORE = "";
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
@@ -32,22 +36,44 @@ public final class Tracker {
     final class Peer {
         final String id;
         final String address;
+        final String zone;
         final Map<String, TrackedFetch> fetches = new LinkedHashMap<>();
-        private final Set<String> cachedDigests = new LinkedHashSet<>();
+        final Set<String> cachedDigests = new LinkedHashSet<>();
+        /** The indexes that rank this worker by a cost above 0. */
+        final Set<PeerSet.CostIndex> raisedIndexes = new HashSet<>();
+
         private final BooleanSupplier responsive;
         private final Consumer<TrackerReply> sender;
         private long suspectedUntilNanos = scheduler.getNanos();
+        private long slowUntilNanos = suspectedUntilNanos;
+        private long trialUntilNanos = suspectedUntilNanos;
         private boolean protectedWorker;
 
-        private Peer(String id, String address, BooleanSupplier responsive, Consumer<TrackerReply> sender) {
+        private Peer(
+                String id, String address, String zone, BooleanSupplier responsive, Consumer<TrackerReply> sender) {
             this.id = id;
             this.address = address;
+            this.zone = zone;
             this.responsive = responsive;
             this.sender = sender;
         }
 
         boolean isUsable(long nowNanos) {
             return nowNanos - suspectedUntilNanos >= 0 && responsive.getAsBoolean();
+        }
+
+        boolean isSlow(long nowNanos) {
+            return nowNanos - slowUntilNanos < 0;
+        }
+
+        boolean isInTrial(long nowNanos) {
+            return nowNanos - trialUntilNanos < 0;
+        }
+
+        /** Must follow every change that may lower a {@link SourceCost} of this worker. */
+        void resetCosts() {
+            raisedIndexes.forEach(index -> index.resetCost(this));
+            raisedIndexes.clear();
         }
 
         /** Returns whether transfers on this worker take CPU time from a reserve. */
@@ -64,9 +90,6 @@ public final class Tracker {
         }
     }
 
-    /** The workers that have one artifact, by id, and its fetches, by their worker's address. */
-    record Holders(Map<String, Peer> complete, Map<String, TrackedFetch> fetches) {}
-
     public Tracker(Scheduler scheduler, RandomGenerator random) {
         this.scheduler = scheduler;
         this.random = random;
@@ -74,13 +97,13 @@ public final class Tracker {
 
     /** {@code responsive} tells whether the worker has been heard from recently. */
     public void addWorker(
-            String id, String artifactAddress, BooleanSupplier responsive, Consumer<TrackerReply> sender) {
+            String id, String artifactAddress, String zone, BooleanSupplier responsive, Consumer<TrackerReply> sender) {
         removeWorker(id);
         Peer previous = peersByAddress.get(artifactAddress);
         if (previous != null) {
             removeWorker(previous.id);
         }
-        Peer peer = new Peer(id, artifactAddress, responsive, sender);
+        Peer peer = new Peer(id, artifactAddress, zone, responsive, sender);
         peersById.put(id, peer);
         peersByAddress.put(artifactAddress, peer);
     }
@@ -100,36 +123,57 @@ public final class Tracker {
             return;
         }
         request.getDroppedDigestsList().forEach(digest -> dropDigest(peer, digest));
-        for (String digest : request.getCachedDigestsList()) {
-            dropDigest(peer, digest);
-            peer.cachedDigests.add(digest);
-            getHolders(digest).complete.put(peer.id, peer);
-        }
-        if (request.hasProtectedWorker()) {
+        request.getCachedDigestsList().forEach(digest -> addSeed(peer, digest));
+        if (request.hasProtectedWorker() && request.getProtectedWorker() != peer.protectedWorker) {
             peer.protectedWorker = request.getProtectedWorker();
+            peer.resetCosts();
+            peer.cachedDigests.forEach(digest -> getHolders(digest).putSeed(peer));
             peer.fetches.values().stream()
-                    .filter(fetch -> fetch.prefersLeaf() && !fetch.leaf && !fetch.readsStore)
+                    .filter(fetch -> fetch.prefersLeaf() && !fetch.leaf && !isImporting(fetch))
                     .forEach(this::convertToLeaf);
         }
-        request.getFetchesList().forEach(fetch -> onSourceRequest(peer, fetch));
+        for (SourceRequest fetch : request.getFetchesList()) {
+            if (fetch.hasTrial()) {
+                onTrialMessage(peer.fetches.get(fetch.getDigest()), fetch.getTrial());
+            } else {
+                onSourceRequest(peer, fetch);
+            }
+        }
     }
 
     private Holders getHolders(String digest) {
-        return holdersByDigest.computeIfAbsent(
-                digest, unused -> new Holders(new LinkedHashMap<>(), new LinkedHashMap<>()));
+        return holdersByDigest.computeIfAbsent(digest, Holders::new);
+    }
+
+    private void addSeed(Peer peer, String digest) {
+        TrackedFetch fetch = peer.fetches.get(digest);
+        Holders holders = getHolders(digest);
+        if (fetch != null) {
+            long elapsedNanos = Math.max(1, scheduler.getNanos() - fetch.startNanos);
+            holders.fastestFetchNanos =
+                    holders.fastestFetchNanos == 0 ? elapsedNanos : Math.min(holders.fastestFetchNanos, elapsedNanos);
+            // A fetch that ends during a trial does so through the new source.
+            holders.getZone(peer).getSwarm(fetch).trials.endTrial(fetch, true, scheduler.getNanos());
+        }
+        removeHolder(peer, digest);
+        peer.cachedDigests.add(digest);
+        holders.putSeed(peer);
     }
 
     private void dropDigest(Peer peer, String digest) {
-        Holders holders = getHolders(digest);
+        removeHolder(peer, digest);
+        if (getHolders(digest).isEmpty()) {
+            holdersByDigest.remove(digest);
+        }
+    }
+
+    private void removeHolder(Peer peer, String digest) {
+        getHolders(digest).removePeer(peer);
+        peer.cachedDigests.remove(digest);
         TrackedFetch fetch = peer.fetches.remove(digest);
         if (fetch != null) {
             clearSources(fetch);
-            holders.fetches.remove(peer.address);
-        }
-        peer.cachedDigests.remove(digest);
-        holders.complete.remove(peer.id);
-        if (holders.complete.isEmpty() && holders.fetches.isEmpty()) {
-            holdersByDigest.remove(digest);
+            peer.resetCosts();
         }
     }
 
@@ -138,13 +182,14 @@ public final class Tracker {
         boolean repeated =
                 fetch != null && fetch.priority == FetchPriority.of(request.getPriority(), request.getPrefetch());
         if (fetch == null || !repeated) {
-            dropDigest(peer, request.getDigest());
-            fetch = new TrackedFetch(peer, request);
+            removeHolder(peer, request.getDigest());
+            fetch = new TrackedFetch(peer, request, scheduler.getNanos());
             peer.fetches.put(request.getDigest(), fetch);
-            getHolders(request.getDigest()).fetches.put(peer.address, fetch);
+            recordRole(fetch);
         }
         if (request.getStoreFailed()) {
             fetch.storeFailed = true;
+            fetch.prefersStore = false;
             fetch.excludedPeers.clear();
         }
         for (String address : request.getFailedPeersList()) {
@@ -158,6 +203,7 @@ public final class Tracker {
             for (String address : request.getCurrentPeersList()) {
                 addSource(fetch, address);
             }
+            recordRole(fetch);
         } else {
             // A leaf that asks again although no peer failed has stalled, and becomes a member to reach an origin.
             planSources(fetch, repeated, !repeated || (fetch.leaf && request.getFailedPeersCount() > 0));
@@ -167,20 +213,49 @@ public final class Tracker {
     /** Keeps new fetches away from a peer for a while, and frees the link of the source from which it fetched. */
     private void suspectPeer(String address) {
         Peer peer = peersByAddress.get(address);
-        if (peer != null) {
-            peer.suspectedUntilNanos = scheduler.getNanos() + SUSPICION_NANOS;
-            peer.fetches.values().forEach(this::releaseUploads);
+        if (peer == null) {
+            return;
+        }
+        peer.suspectedUntilNanos = scheduler.getNanos() + SUSPICION_NANOS;
+        Deque<Peer> stoppedPeers = new ArrayDeque<>(List.of(peer));
+        while (!stoppedPeers.isEmpty()) {
+            for (TrackedFetch fetch : stoppedPeers.remove().fetches.values()) {
+                // Nobody reports a stopped worker whose only receiver has stopped too.
+                findPeers(fetch.countedPeers)
+                        .filter(source -> !source.isUsable(scheduler.getNanos()))
+                        .forEach(stoppedPeers::add);
+                List.copyOf(fetch.countedPeers).forEach(source -> releaseUpload(fetch, source));
+            }
         }
     }
 
-    private void releaseUploads(TrackedFetch fetch) {
-        fetch.countedPeers.forEach(address -> releaseUpload(fetch, address));
-        fetch.countedPeers.clear();
+    private Stream<Peer> findPeers(List<String> addresses) {
+        return addresses.stream().flatMap(address -> Stream.ofNullable(peersByAddress.get(address)));
+    }
+
+    private List<String> filterUsable(SourceSelector selector, List<String> addresses) {
+        return findPeers(addresses)
+                .filter(selector::isUsableSource)
+                .map(peer -> peer.address)
+                .toList();
+    }
+
+    private boolean isImporting(TrackedFetch fetch) {
+        return fetch.readsStore || hasRemoteSource(fetch);
+    }
+
+    private boolean hasRemoteSource(TrackedFetch fetch) {
+        return findPeers(fetch.peers)
+                .anyMatch(peer -> !peer.zone.equals(fetch.worker.zone) && peer.cachedDigests.contains(fetch.digest));
+    }
+
+    private void recordRole(TrackedFetch fetch) {
+        getHolders(fetch.digest).putFetch(fetch, !fetch.leaf && isImporting(fetch));
+        fetch.worker.resetCosts();
     }
 
     private void clearSources(TrackedFetch fetch) {
-        releaseUploads(fetch);
-        fetch.peers.clear();
+        List.copyOf(fetch.peers).forEach(address -> removeSource(fetch, address));
         fetch.readsStore = false;
         fetch.leaf = false;
     }
@@ -189,32 +264,114 @@ public final class Tracker {
         fetch.peers.add(address);
         fetch.countedPeers.add(address);
         getUploadCounts(fetch).merge(address, 1, Integer::sum);
+        getHolders(fetch.digest).addConnection(address, fetch);
     }
 
     private void planSources(TrackedFetch fetch, boolean repeated, boolean mayBeLeaf) {
         List<String> previousPeers = List.copyOf(fetch.peers);
         clearSources(fetch);
-        Holders holders = getHolders(fetch.digest);
-        if (repeated) {
-            // A stopped worker no longer uses its source's link, even if nobody has reported it.
-            holders.fetches.values().stream()
-                    .filter(other -> !other.worker.isUsable(scheduler.getNanos()))
-                    .forEach(this::releaseUploads);
-        }
         SourceSelector selector = createSelector(fetch);
         if (fetch.scheme == TransferScheme.SWARM) {
-            if (!mayBeLeaf || !fetch.prefersLeaf() || !planLeafSources(fetch, selector, previousPeers)) {
+            if (!mayBeLeaf
+                    || !fetch.prefersLeaf()
+                    || fetch.prefersStore
+                    || !planLeafSources(fetch, selector, previousPeers)) {
                 planSwarmSources(fetch, selector, previousPeers, repeated);
             }
         } else {
-            Peer parent = selector.selectChainParent(repeated);
+            Peer parent = selector.selectChainParent();
+            TrackedFetch upstream = parent == null ? null : parent.fetches.get(fetch.digest);
             fetch.readsStore = parent == null;
             if (parent != null) {
                 addSource(fetch, parent.address);
             }
-            fetch.depth = parent == null ? 0 : selector.getDepth(parent) + 1;
+            fetch.depth = parent == null ? 0 : upstream == null ? 1 : upstream.depth + 1;
+        }
+        if (fetch.readsStore && fetch.storeFailed) {
+            Peer seed = hasRemoteSource(fetch) ? null : selector.selectRemoteSeed();
+            if (seed != null) {
+                addSource(fetch, seed.address);
+            }
+            fetch.readsStore = !hasRemoteSource(fetch);
         }
         fetch.sparePeers = selector.selectSpares();
+        sendSources(fetch);
+    }
+
+    /** {@code fetch} is null if this leader does not know it. */
+    private void onTrialMessage(@Nullable TrackedFetch fetch, SourceTrial trial) {
+        if (fetch == null) {
+            return;
+        }
+        if (trial.getStage() == SourceTrial.Stage.REQUESTED) {
+            String address = selectTrialSource(fetch, trial.getEstimatedNanos());
+            if (address != null) {
+                fetch.triedSources.add(address);
+                fetch.worker.sender.accept(TrackerReply.newBuilder()
+                        .setDigest(fetch.digest)
+                        .setTrial(SourceTrial.newBuilder().setPeer(address))
+                        .build());
+            }
+            return;
+        }
+        boolean succeeded = trial.getStage() == SourceTrial.Stage.SUCCEEDED;
+        getTrials(fetch).endTrial(fetch, succeeded, scheduler.getNanos());
+        if (succeeded) {
+            rerouteFetch(fetch, trial.getPeer());
+        }
+    }
+
+    private TrialSchedule getTrials(TrackedFetch fetch) {
+        return getHolders(fetch.digest).getZone(fetch.worker).getSwarm(fetch).trials;
+    }
+
+    /** Returns a seed of the fetch's zone, else the store, else a seed of another zone; null if the fetch must wait. */
+    private @Nullable String selectTrialSource(TrackedFetch fetch, long estimatedNanos) {
+        long nowNanos = scheduler.getNanos();
+        SourceSelector selector = createSelector(fetch);
+        // One seed says little about another, but a slow network among the workers would fail them all.
+        boolean seedTried = fetch.triedSources.stream().anyMatch(address -> !address.equals(STORE));
+        Peer seed = seedTried ? null : selector.drawTrialSeed(false);
+        if (seed == null) {
+            if (!getTrials(fetch).allowsTrial(nowNanos)) {
+                return null;
+            }
+            if (!fetch.readsStore && !fetch.triedSources.contains(STORE)) {
+                getTrials(fetch).startTrial(fetch, nowNanos);
+                return STORE;
+            }
+            // Bytes between zones cost money, so a fetch that is about as fast as the others stays in its zone.
+            boolean lagging = estimatedNanos / RateMonitor.REQUIRED_GAIN > getHolders(fetch.digest).fastestFetchNanos;
+            seed = lagging ? selector.drawTrialSeed(true) : null;
+            fetch.triedSources.clear();
+            if (seed == null) {
+                return null;
+            }
+            getTrials(fetch).startTrial(fetch, nowNanos);
+        }
+        seed.trialUntilNanos = nowNanos + RateMonitor.TRIAL_NANOS;
+        return seed.address;
+    }
+
+    /** Makes a source that has won its trial a lasting one. In a chain it replaces the parent. */
+    private void rerouteFetch(TrackedFetch fetch, String address) {
+        if (fetch.scheme != TransferScheme.SWARM) {
+            // A parent that is still fetching may only pass on the slowness of its own source.
+            findPeers(fetch.peers)
+                    .filter(parent -> parent.cachedDigests.contains(fetch.digest) && !parent.address.equals(address))
+                    .forEach(parent -> parent.slowUntilNanos = scheduler.getNanos() + SLOW_SEED_NANOS);
+            fetch.excludedPeers.addAll(fetch.peers);
+            fetch.excludedPeers.remove(address);
+            clearSources(fetch);
+            fetch.depth = address.equals(STORE) ? 0 : 1;
+        }
+        if (address.equals(STORE)) {
+            fetch.readsStore = true;
+            fetch.prefersStore = true;
+        } else if (!fetch.peers.contains(address)) {
+            addSource(fetch, address);
+        }
+        fetch.triedSources.clear();
         sendSources(fetch);
     }
 
@@ -224,16 +381,16 @@ public final class Tracker {
      */
     private void planSwarmSources(
             TrackedFetch fetch, SourceSelector selector, List<String> previousPeers, boolean repeated) {
-        selector.filterEligible(previousPeers).stream()
+        filterUsable(selector, previousPeers).stream()
                 .limit(2 * SWARM_DEGREE)
                 .forEach(address -> addSource(fetch, address));
-        fetch.readsStore = selector.needsStoreReader();
+        fetch.readsStore = fetch.prefersStore || selector.needsStoreReader();
         // A fetch that stalls although none of its peers failed may be cut off from every origin.
         boolean stalled = repeated && fetch.peers.size() == previousPeers.size();
-        Peer origin = stalled ? selector.selectRescueOrigin() : selector.selectIdlePeer(true, SWARM_DEGREE);
+        Peer origin = stalled ? selector.selectRescueOrigin() : selector.selectIdleOrigin(SWARM_DEGREE);
         while (origin != null) {
             addSource(fetch, origin.address);
-            origin = fetch.peers.size() < SWARM_DEGREE ? selector.selectIdlePeer(true, 1) : null;
+            origin = fetch.peers.size() < SWARM_DEGREE ? selector.selectIdleOrigin(1) : null;
         }
         for (int attempt = 0; !repeated && attempt < 4 * SWARM_DEGREE && fetch.peers.size() < SWARM_DEGREE; attempt++) {
             TrackedFetch other = selector.drawSwarmMember();
@@ -252,8 +409,8 @@ public final class Tracker {
             sendSources(other);
         }
         while (fetch.peers.size() < SWARM_DEGREE) {
-            Peer peer = selector.selectIdlePeer(false, Integer.MAX_VALUE);
-            peer = peer != null ? peer : selector.selectIdlePeer(true, Integer.MAX_VALUE);
+            Peer peer = selector.selectIdleMember();
+            peer = peer != null ? peer : selector.selectIdleOrigin(SourceCost.UNAVAILABLE);
             if (peer == null) {
                 return;
             }
@@ -270,9 +427,9 @@ public final class Tracker {
             return false;
         }
         fetch.leaf = true;
-        selector.filterEligible(previousPeers).forEach(address -> addSource(fetch, address));
+        filterUsable(selector, previousPeers).forEach(address -> addSource(fetch, address));
         while (fetch.peers.size() < SWARM_DEGREE) {
-            Peer peer = selector.selectLeafSource(MAX_LEAF_UPLOADS);
+            Peer peer = selector.selectLeafSource(true);
             if (peer == null) {
                 clearSources(fetch);
                 return false;
@@ -284,7 +441,6 @@ public final class Tracker {
 
     /** Takes a running fetch out of its swarm. The members that it served inherit its sources. */
     private void convertToLeaf(TrackedFetch fetch) {
-        Holders holders = getHolders(fetch.digest);
         List<String> upstreamPeers = new ArrayList<>(fetch.peers);
         clearSources(fetch);
         if (!planLeafSources(fetch, createSelector(fetch), List.of())) {
@@ -292,8 +448,8 @@ public final class Tracker {
             return;
         }
         sendSources(fetch);
-        for (TrackedFetch other : holders.fetches.values()) {
-            if (other.scheme == TransferScheme.SWARM && other.peers.contains(fetch.worker.address)) {
+        for (TrackedFetch other : getHolders(fetch.digest).listDownstream(fetch.worker)) {
+            if (other.scheme == TransferScheme.SWARM) {
                 String replacement = selectReplacement(other, upstreamPeers);
                 if (replacement != null) {
                     upstreamPeers.remove(replacement);
@@ -307,12 +463,12 @@ public final class Tracker {
 
     private @Nullable String selectReplacement(TrackedFetch fetch, List<String> upstreamPeers) {
         SourceSelector selector = createSelector(fetch);
-        for (String address : fetch.leaf ? List.<String>of() : selector.filterEligible(upstreamPeers)) {
+        for (String address : fetch.leaf ? List.<String>of() : filterUsable(selector, upstreamPeers)) {
             if (!fetch.peers.contains(address)) {
                 return address;
             }
         }
-        Peer peer = selector.selectLeafSource(fetch.leaf ? MAX_LEAF_UPLOADS : Integer.MAX_VALUE);
+        Peer peer = selector.selectLeafSource(fetch.leaf);
         return peer == null ? null : peer.address;
     }
 
@@ -322,9 +478,8 @@ public final class Tracker {
 
     private void removeSource(TrackedFetch fetch, String address) {
         fetch.peers.remove(address);
-        if (fetch.countedPeers.remove(address)) {
-            releaseUpload(fetch, address);
-        }
+        getHolders(fetch.digest).removeConnection(address, fetch);
+        releaseUpload(fetch, address);
     }
 
     private Map<String, Integer> getUploadCounts(TrackedFetch fetch) {
@@ -332,10 +487,14 @@ public final class Tracker {
     }
 
     private void releaseUpload(TrackedFetch fetch, String address) {
-        getUploadCounts(fetch).computeIfPresent(address, (unused, count) -> count > 1 ? count - 1 : null);
+        if (fetch.countedPeers.remove(address)) {
+            getUploadCounts(fetch).computeIfPresent(address, (unused, count) -> count > 1 ? count - 1 : null);
+            findPeers(List.of(address)).forEach(Peer::resetCosts);
+        }
     }
 
     private void sendSources(TrackedFetch fetch) {
+        recordRole(fetch);
         fetch.worker.sender.accept(TrackerReply.newBuilder()
                 .setDigest(fetch.digest)
                 .addAllPeers(fetch.peers)

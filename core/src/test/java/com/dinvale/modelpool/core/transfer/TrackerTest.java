@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.core.VirtualScheduler;
+import java.time.Duration;
 import java.util.*;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -17,10 +18,25 @@ class TrackerTest {
     private final VirtualScheduler scheduler = new VirtualScheduler();
     private final Tracker tracker = new Tracker(scheduler, new SplittableRandom(1));
     private final Map<String, TrackerReply> replies = new TreeMap<>();
+    private final Map<String, TrackerReply> trialReplies = new TreeMap<>();
     private final Set<String> silent = new HashSet<>();
+    /** How often the tracker has considered a worker as a source. */
+    private long inspectionCount;
 
     private String addWorker(String id) {
-        tracker.addWorker(id, id, () -> !silent.contains(id), reply -> replies.put(id, reply));
+        return addWorker(id, "");
+    }
+
+    private String addWorker(String id, String zone) {
+        tracker.addWorker(
+                id,
+                id,
+                zone,
+                () -> {
+                    inspectionCount++;
+                    return !silent.contains(id);
+                },
+                reply -> (reply.hasTrial() ? trialReplies : replies).put(id, reply));
         return id;
     }
 
@@ -262,6 +278,94 @@ class TrackerTest {
                 .allSatisfy(id -> assertThat(replies.get(id).getPeersList()).isSubsetOf(loading));
         assertThat(replies.get("worker-12").getStorePermitted()).isTrue();
         assertThat(replies.keySet()).allMatch(id -> reachesOrigin(id, new HashSet<>()));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CHAIN", "SWARM"})
+    void eachZoneReadsTheStoreOnceAndNoOtherZone(TransferScheme scheme) {
+        reportCached(addWorker("a-seed", "a"), DIGEST);
+        for (int index = 0; index < 8; index++) {
+            String zone = index % 2 == 0 ? "b" : "c";
+            requestSources(addWorker(zone + "-" + index, zone), createRequest(scheme));
+        }
+
+        assertThat(replies.keySet())
+                .filteredOn(id -> replies.get(id).getStorePermitted())
+                .containsExactly("b-0", "c-1");
+        replies.forEach(
+                (id, reply) -> assertThat(reply.getPeersList()).allMatch(peer -> peer.charAt(0) == id.charAt(0)));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CHAIN", "SWARM"})
+    void oneWorkerImportsFromAnotherZoneWhenTheStoreFails(TransferScheme scheme) {
+        reportCached(addWorker("a-seed", "a"), DIGEST);
+        requestSources(addWorker("b-0", "b"), createRequest(scheme));
+
+        requestSources("b-0", createRequest(scheme).setStoreFailed(true));
+        requestSources(addWorker("b-1", "b"), createRequest(scheme));
+
+        assertThat(replies.values()).noneMatch(TrackerReply::getStorePermitted);
+        assertThat(replies.get("b-0").getPeersList()).contains("a-seed");
+        assertThat(replies.get("b-1").getPeersList()).containsExactly("b-0");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CHAIN", "SWARM"})
+    void planningAFetchInspectsFewOfThousandsOfHolders(TransferScheme scheme) {
+        startFetches(scheme, 2000, 4000);
+        startProtectedFetches(1000, createRequest(scheme));
+
+        assertThat(inspectionCount / 5000).isLessThan(100);
+    }
+
+    private void sendTrial(String id, SourceTrial.Builder trial) {
+        requestSources(id, SourceRequest.newBuilder().setDigest(DIGEST).setTrial(trial));
+    }
+
+    private void requestTrial(String id, Duration estimate) {
+        sendTrial(id, SourceTrial.newBuilder().setEstimatedNanos(estimate.toNanos()));
+    }
+
+    @Test
+    void slowSwarmTriesTheStoreWithOneWorkerAtATimeAndKeepsTheWinner() {
+        startFetches(TransferScheme.SWARM, 0, 5);
+
+        IntStream.range(1, 5).forEach(index -> requestTrial("worker-" + index, Duration.ofHours(1)));
+
+        assertThat(trialReplies).containsOnlyKeys("worker-1");
+        assertThat(trialReplies.get("worker-1").getTrial().getPeer()).isEmpty();
+        sendTrial("worker-1", SourceTrial.newBuilder().setStage(SourceTrial.Stage.SUCCEEDED));
+        requestSources("worker-1", createRequest(TransferScheme.SWARM));
+        assertThat(replies.get("worker-1").getStorePermitted()).isTrue();
+    }
+
+    @Test
+    void newChainsAvoidASeedThatHasLostATrialUnlessTheStoreFails() {
+        startFetches(TransferScheme.CHAIN, 1, 1);
+        sendTrial("worker-0", SourceTrial.newBuilder().setStage(SourceTrial.Stage.SUCCEEDED));
+        assertThat(replies.get("worker-0").getPeersList()).isEmpty();
+        tracker.removeWorker("worker-0");
+
+        requestSources(addWorker("late"), createRequest(TransferScheme.CHAIN));
+        assertThat(replies.get("late").getStorePermitted()).isTrue();
+
+        requestSources("late", createRequest(TransferScheme.CHAIN).setStoreFailed(true));
+        assertThat(replies.get("late").getPeersList()).containsExactly("seed-0");
+    }
+
+    @Test
+    void anotherZoneIsTriedOnlyByAFetchThatIsMuchSlowerThanAFinishedOne() {
+        requestSources(addWorker("a-0", "a"), createRequest(TransferScheme.CHAIN));
+        scheduler.advanceBy(Duration.ofSeconds(10).toNanos());
+        reportCached("a-0", DIGEST);
+        requestSources(addWorker("b-0", "b"), createRequest(TransferScheme.CHAIN));
+
+        requestTrial("b-0", Duration.ofSeconds(30));
+        assertThat(trialReplies).isEmpty();
+
+        requestTrial("b-0", Duration.ofSeconds(50));
+        assertThat(trialReplies.get("b-0").getTrial().getPeer()).isEqualTo("a-0");
     }
 
     @Test

@@ -1,0 +1,163 @@
+package com.dinvale.modelpool.artifact.transfer;
+
+import com.dinvale.modelpool.api.proto.ChunkSubscription;
+import com.dinvale.modelpool.api.proto.TransferScheme;
+import com.dinvale.modelpool.artifact.ChunkManifest;
+import com.dinvale.modelpool.core.transfer.ChunkPicker;
+import com.dinvale.modelpool.core.transfer.FetchPriority;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The open connections of one fetch, and the chunks that each of them is to deliver. Confined to the transfer loop. */
+final class FetchSources {
+    private final ChunkSource.Listener listener;
+    private final Downloader downloader;
+    private final CacheEntry entry;
+    private final TransferScheme scheme;
+    private final List<ChunkSource> sources = new ArrayList<>();
+    private @Nullable ChunkManifest manifest;
+    private ChunkPicker picker = new ChunkPicker(0);
+
+    FetchSources(ChunkSource.Listener listener, Downloader downloader, CacheEntry entry, TransferScheme scheme) {
+        this.listener = listener;
+        this.downloader = downloader;
+        this.entry = entry;
+        this.scheme = scheme;
+    }
+
+    void setManifest(ChunkManifest known) {
+        manifest = known;
+        picker = new ChunkPicker(known.getChunkCount());
+    }
+
+    boolean isEmpty() {
+        return sources.isEmpty();
+    }
+
+    List<ChunkSource> listSources(Predicate<ChunkSource> filter) {
+        return sources.stream().filter(filter).toList();
+    }
+
+    /** Opens the connections to {@code store} that {@code generation} lacks: only one if {@code manifestOnly}. */
+    void connectStore(StoreSelector.Store store, int generation, boolean manifestOnly) {
+        List<StoreSource> open = sources.stream()
+                .filter(source -> source instanceof StoreSource && source.generation == generation)
+                .map(StoreSource.class::cast)
+                .toList();
+        boolean readsManifest =
+                manifestOnly || (manifest == null && open.stream().noneMatch(StoreSource::isReadingManifest));
+        List<StoreSource> added = new ArrayList<>();
+        while (open.size() + added.size() < (manifestOnly ? 1 : store.endpoint.getConnectionCount())) {
+            added.add(
+                    new StoreSource(listener, store, entry.getDigest(), readsManifest && added.isEmpty(), generation));
+        }
+        sources.addAll(added);
+        // A connection may fail during the call, and that may close the others.
+        added.stream().filter(source -> !source.isClosed()).forEach(StoreSource::connect);
+    }
+
+    void connectPeer(String address, FetchPriority priority, int generation) {
+        PeerSource source = new PeerSource(
+                listener,
+                address,
+                ChunkSubscription.newBuilder()
+                        .setProtocolVersion(PeerChannel.PROTOCOL_VERSION)
+                        .setDigest(entry.getDigest())
+                        .setPriority(priority.getModelPriority())
+                        .setPrefetch(priority == FetchPriority.PREFETCH)
+                        .setAnnounceChunks(scheme == TransferScheme.SWARM)
+                        .build(),
+                generation);
+        sources.add(source);
+        source.connect(downloader.getTransport());
+    }
+
+    void removeSources(Predicate<ChunkSource> filter) {
+        listSources(filter).forEach(this::removeSource);
+    }
+
+    void removeSource(ChunkSource source) {
+        sources.remove(source);
+        source.close();
+        source.assignedChunks.andNot(entry.getWrittenChunks());
+        sources.forEach(other -> source.assignedChunks.andNot(other.assignedChunks));
+        picker.returnChunks(source.assignedChunks);
+        source.assignedChunks.clear();
+    }
+
+    /**
+     * Assigns chunks to the source with the fewest, or else in turn, so that a slow one cannot fill the window. The sources of
+     * each generation have {@code windowChunks} in flight at most.
+     */
+    Fetch.@Nullable ChunkRequest planRequest(int windowChunks) {
+        ChunkManifest known = manifest;
+        if (known == null) {
+            return null;
+        }
+        sources.sort(Comparator.comparingInt(source -> source.assignedChunks.cardinality()));
+        for (ChunkSource source : sources) {
+            int capacity = source.getRequestCapacity(known.getChunkBytes());
+            ChunkPicker.Range range = capacity == 0 || countAssignedChunks(source.generation) >= windowChunks
+                    ? null
+                    : pickChunks(source, capacity);
+            if (range != null) {
+                int endIndex = range.firstIndex() + range.count();
+                source.assignedChunks.set(range.firstIndex(), endIndex);
+                source.reserved = true;
+                sources.remove(source);
+                sources.add(source);
+                return new Fetch.ChunkRequest(
+                        known.getChunkOffset(endIndex) - known.getChunkOffset(range.firstIndex()), () -> {
+                            source.reserved = false;
+                            if (!source.isClosed()) {
+                                source.requestChunks(known, range.firstIndex(), range.count());
+                            }
+                        });
+            }
+        }
+        return null;
+    }
+
+    private int countAssignedChunks(int generation) {
+        int count = 0;
+        for (ChunkSource source : sources) {
+            count += source.generation == generation ? source.assignedChunks.cardinality() : 0;
+        }
+        return count;
+    }
+
+    private ChunkPicker.@Nullable Range pickChunks(ChunkSource source, int maxCount) {
+        ChunkPicker.Range range = scheme == TransferScheme.SWARM ? pickSwarmChunks(source, maxCount) : null;
+        // The source of a trial has the whole artifact, and must not wait for what slower ones have or were asked for.
+        if (range == null && (scheme != TransferScheme.SWARM || source.generation > 0)) {
+            range = picker.pickInOrder(maxCount);
+        }
+        return range == null && source.generation > 0 ? pickOverdueChunks(source.generation, maxCount) : range;
+    }
+
+    private ChunkPicker.@Nullable Range pickSwarmChunks(ChunkSource source, int maxCount) {
+        List<BitSet> peerChunks = sources.stream()
+                .map(ChunkSource::getOfferedChunks)
+                .filter(Objects::nonNull)
+                .toList();
+        return source.getPeerAddress() == null
+                ? picker.pickAbsent(peerChunks, maxCount, ThreadLocalRandom.current())
+                : picker.pickRare(source.getOfferedChunks(), peerChunks, ThreadLocalRandom.current());
+    }
+
+    /** Picks missing chunks that only sources of an earlier generation have been asked for. */
+    private ChunkPicker.@Nullable Range pickOverdueChunks(int generation, int maxCount) {
+        BitSet chunks = new BitSet();
+        listSources(source -> source.generation < generation).forEach(source -> chunks.or(source.assignedChunks));
+        listSources(source -> source.generation >= generation).forEach(source -> chunks.andNot(source.assignedChunks));
+        chunks.andNot(entry.getWrittenChunks());
+        int first = chunks.nextSetBit(0);
+        return first < 0 ? null : new ChunkPicker.Range(first, Math.min(maxCount, chunks.nextClearBit(first) - first));
+    }
+}
