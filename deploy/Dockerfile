@@ -1,6 +1,10 @@
 # Build from the root of an unpacked release archive: docker build --file deploy/Dockerfile --tag modelpool .
-FROM eclipse-temurin:25-jdk
-COPY . /opt/modelpool
+FROM eclipse-temurin:25-jdk-noble
+# Only the installation: keys and tokens may lie in the same directory. Dockerfile.dockerignore lists the same paths.
+COPY bin /opt/modelpool/bin
+COPY conf /opt/modelpool/conf
+COPY lib /opt/modelpool/lib
+COPY BUILD COMMIT /opt/modelpool/
 ENV PATH=/opt/modelpool/bin:$PATH MODELPOOL_DATA_DIR=/var/lib/modelpool MODELPOOL_HOST=0.0.0.0
 RUN useradd --system --uid 10001 modelpool && install --directory --owner modelpool /var/lib/modelpool /opt/modelpool/cache
 # A container that is not root gets an added capability only through a file that has it too.

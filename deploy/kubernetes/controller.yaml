@@ -28,7 +28,7 @@ spec:
             - --advertise-host=$(POD_NAME).controller
             - --tls-dir=/etc/modelpool/tls
             - --peers=controller-0=controller-0.controller:8102,controller-1=controller-1.controller:8102,controller-2=controller-2.controller:8102
-            - --store=https://store-0.store:8300
+            - --store=https://store-0.store:8300,https://store-1.store:8300,https://store-2.store:8300
             - --admin-token-file=/run/modelpool/admin.token
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

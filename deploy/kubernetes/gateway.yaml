@@ -4,6 +4,7 @@ metadata: {name: gateway}
 spec:
   serviceName: gateway
   podManagementPolicy: Parallel
+  # Change the number here. The next "kubectl apply" would undo "kubectl scale".
   replicas: 4
   selector: {matchLabels: {app: modelpool, role: gateway}}
   template:

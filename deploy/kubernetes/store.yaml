@@ -4,7 +4,8 @@ metadata: {name: store}
 spec:
   serviceName: store
   podManagementPolicy: Parallel
-  replicas: 1
+  # --store-peers below, and --store of the controllers and workers, list each of them.
+  replicas: 3
   selector: {matchLabels: {app: modelpool, role: store}}
   template:
     metadata: {labels: {app: modelpool, role: store}}
@@ -14,6 +15,10 @@ spec:
       terminationGracePeriodSeconds: 60
       securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app: modelpool, role: store}}
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
@@ -27,6 +32,7 @@ spec:
             - --id=$(POD_NAME)
             - --advertise-host=$(POD_NAME).store
             - --tls-dir=/etc/modelpool/tls
+            - --store-peers=store-0=store-0.store:8300,store-1=store-1.store:8300,store-2=store-2.store:8300
             - --admin-token-file=/run/modelpool/admin.token
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
@@ -56,3 +62,10 @@ spec:
   selector: {app: modelpool, role: store}
   ports:
     - {name: http, port: 8300}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: store}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {app: modelpool, role: store}}

@@ -4,7 +4,7 @@ metadata: {name: worker}
 spec:
   serviceName: worker
   podManagementPolicy: Parallel
-  replicas: 10
+  # No replicas here: every "kubectl apply" would undo "kubectl scale" and the autoscaler.
   selector: {matchLabels: {app: modelpool, role: worker}}
   template:
     metadata: {labels: {app: modelpool, role: worker}}
@@ -31,7 +31,7 @@ spec:
             - --advertise-host=$(POD_NAME).worker
             - --tls-dir=/etc/modelpool/tls
             - --controllers=controller-0.controller:8101,controller-1.controller:8101,controller-2.controller:8101
-            - --store=https://store-0.store:8300
+            - --store=https://store-0.store:8300,https://store-1.store:8300,https://store-2.store:8300
             - --memory=3GiB
             # Running requests get 15 s more, which leaves 15 s of the grace period.
             - --drain-timeout=90s
