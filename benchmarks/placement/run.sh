@@ -3,16 +3,17 @@
 #   run.sh reactions                                   packing and reaction times, in virtual time
 #   run.sh surge SLOWDOWN INVOICE_RATE                 when the loads of month-end are planned on 100 unequal machines
 #   run.sh long-tail STARTS_PER_SECOND                 that scenario with every request; 0 is unlimited process starts
-#   run.sh rounds SCALE SMALL_MODELS PINNED_REPLICAS   real time per round; scale 10 is 4,000 workers
+#   run.sh rounds SCALE SMALL_MODELS PINNED_REPLICAS [UNRESERVED_MODELS]
+#                                                      real time per round; scale 10 is 4,000 workers
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 case "${1:-}:$#" in
   reactions:1) class=ReactionBenchmark ;;
   surge:3) class=SurgeRun ;;
   long-tail:2) class=LongTailBenchmark ;;
-  rounds:4) class=PlannerBenchmark ;;
+  rounds:[45]) class=PlannerBenchmark ;;
   *)
-    echo "usage: $0 reactions | surge SLOWDOWN INVOICE_RATE | long-tail STARTS_PER_SECOND | rounds SCALE SMALL_MODELS PINNED_REPLICAS" >&2
+    echo "usage: $0 reactions | surge SLOWDOWN INVOICE_RATE | long-tail STARTS_PER_SECOND | rounds SCALE SMALL_MODELS PINNED_REPLICAS [UNRESERVED_MODELS]" >&2
     exit 2
     ;;
 esac

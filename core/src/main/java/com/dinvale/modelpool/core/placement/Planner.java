@@ -34,6 +34,8 @@ import com.dinvale.modelpool.core.placement.state.StateWriter;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import com.dinvale.modelpool.core.placement.state.WorkerTracker;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -175,6 +177,9 @@ public final class Planner {
         reconciler.planRound(dueModels, !discovering, state.getRound().index() % ROUNDS_PER_PASS == 0);
         planDemand(dueModels);
         dueModels.forEach(rollouts::updateRouting);
+        dueModels.stream()
+                .filter(model -> state.getNanos() - model.getChangedNanos() >= SETTLE_NANOS)
+                .forEach(models::deactivateIdleModel);
         if (!discovering && state.getRound().index() % ROUNDS_PER_PASS == 0) {
             planStandby();
         } else if (!discovering && state.getRemainingLoadCount() > 0 && state.getNanos() - nextPrefetchNanos >= 0) {
@@ -191,21 +196,20 @@ public final class Planner {
         if (workers.isJoining()) {
             return termNanos >= LIVENESS.maxDiscoveryNanos();
         }
-        List<ModelState> all = state.getModels();
+        Collection<ModelState> reserved = state.getReservedModels();
         return termNanos >= LIVENESS.discoveryNanos()
-                || all.isEmpty()
-                || (all.stream().anyMatch(model -> model.getReserveReplicas() > 0)
-                        && all.stream().allMatch(model -> state.isReserveSatisfied(model, _ -> true)));
+                || state.getModels().isEmpty()
+                || (!reserved.isEmpty()
+                        && reserved.stream().allMatch(model -> state.isReserveSatisfied(model, _ -> true)));
     }
 
-    /** Returns the models that have changed or wait for something, and of the others a different few in each round. */
+    /** Returns the active models that have changed or wait for something, and of the others a different few in each round. */
     private List<ModelState> selectDueModels() {
         long nowNanos = state.getNanos();
         List<ModelState> due = new ArrayList<>();
-        int index = state.getRound().index();
-        for (ModelState model : state.getModels()) {
+        for (ModelState model : state.getActiveModels()) {
             models.updateDemand(model);
-            if (index++ % ROUNDS_PER_PASS == 0
+            if ((state.getRound().index() + state.getSequence(model) - 1) % ROUNDS_PER_PASS == 0
                     || state.getRound().index() == 1
                     || nowNanos - model.getChangedNanos() < SETTLE_NANOS
                     || model.getRollout().isReplacing()
@@ -254,7 +258,10 @@ public final class Planner {
     }
 
     private void planStandby() {
-        for (StandbyRules.Group group : StandbyRules.listGroups(state)) {
+        List<ModelState> candidates = new ArrayList<>(state.getActiveModels());
+        candidates.addAll(state.takeInactiveModels(WORK.inactiveModelsPerPass()));
+        candidates.sort(Comparator.comparingInt(state::getSequence));
+        for (StandbyRules.Group group : StandbyRules.listGroups(state, candidates)) {
             // The models of a group have one size, so a few without capacity show that the rest have none either.
             int missCount = 0;
             for (int index = 0; index < group.models().size() && missCount < LOADS.failureCount(); index++) {
@@ -274,7 +281,7 @@ public final class Planner {
                 && reconciler.isIdle()
                 && state.getNanos() - state.getChangedNanos() >= SETTLE_NANOS
                 && state.getOccupancies().stream().allMatch(Planner::isSettled)
-                && state.getModels().stream().noneMatch(Planner::hasPlannedLoad);
+                && state.getActiveModels().stream().noneMatch(Planner::hasPlannedLoad);
     }
 
     private static boolean isSettled(Occupancy occupancy) {

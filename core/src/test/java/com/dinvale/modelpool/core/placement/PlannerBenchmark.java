@@ -3,16 +3,19 @@ package com.dinvale.modelpool.core.placement;
 import static com.dinvale.modelpool.core.placement.LedgerPool.INVOICE;
 import static com.dinvale.modelpool.core.placement.LedgerPool.RECEIPT;
 
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /**
  * Times planning rounds in real time while a simulated pool starts, surges, loses a tenth of its workers, rolls out a
- * digest and changes its leader. The leader's clock advances during a round, as its limit on a round's time needs. Arguments: the scale (10 is 4,000 workers), the number of small models, and their
- * pinned replicas.
+ * digest and changes its leader. The leader's clock advances during a round, as its limit on a round's time needs. Arguments: the scale (10 is 4,000 workers), the number of small models, their
+ * pinned replicas, and optionally a number of further models without a reserve, of which a hundredth has traffic.
  */
 final class PlannerBenchmark {
     private final List<Long> roundNanos = new ArrayList<>();
@@ -33,6 +36,9 @@ final class PlannerBenchmark {
         PlannerBenchmark benchmark = new PlannerBenchmark();
         pool.roundRunner = round -> benchmark.timeRound(pool, round);
         benchmark.timePhase("start", pool, 0, () -> ledger.start(500, pinnedCount == 0 ? 1.5 : 1.1));
+        if (arguments.length > 3) {
+            benchmark.timePhase("catalog", pool, 10, () -> addCatalog(pool, Integer.parseInt(arguments[3])));
+        }
         benchmark.timePhase("steady", pool, 10, () -> {});
         benchmark.timePhase("surge", pool, 8, () -> pool.ratesByModel.put(INVOICE, 6000 * scale));
         benchmark.timePhase(
@@ -44,6 +50,13 @@ final class PlannerBenchmark {
                         .forEach(SimulatedWorker::kill));
         benchmark.timePhase("rollout", pool, 15, () -> pool.startRollout(RECEIPT, "receipt.1"));
         benchmark.timePhase("leader", pool, 8, () -> pool.replaceLeader(2));
+    }
+
+    private static void addCatalog(SimulatedPool pool, int modelCount) {
+        pool.addModels(IntStream.range(0, modelCount)
+                .mapToObj(index -> pool.createModel("catalog-" + index, Priority.STANDARD, 20, 5, 0, 0))
+                .toArray(ModelPolicy.Builder[]::new));
+        IntStream.range(0, modelCount / 100).forEach(index -> pool.ratesByModel.put("catalog-" + index, 10.0));
     }
 
     private void timeRound(SimulatedPool pool, Runnable round) {

@@ -63,7 +63,7 @@ public final class DemandRules {
                 : model.getPendingCause(Purpose.DEMAND) == PendingCause.DEFERRED
                         ? (double) model.getPendingNanos(Purpose.DEMAND, nowNanos)
                         : 0;
-        return state.getModels().stream()
+        return state.getActiveModels().stream()
                 .filter(model -> canGrow(model, nowNanos))
                 .sorted(Comparator.comparingInt(ModelState::getPriorityRank)
                         .thenComparingDouble(unservedRate)

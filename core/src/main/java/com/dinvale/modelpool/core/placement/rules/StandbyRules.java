@@ -22,11 +22,11 @@ public final class StandbyRules {
 
     private StandbyRules() {}
 
-    /** Returns the models that lack standby replicas, from the highest rank to the lowest. */
-    public static List<Group> listGroups(ClusterState state) {
+    /** Returns those of {@code candidates} that lack standby replicas, from the highest rank to the lowest. */
+    public static List<Group> listGroups(ClusterState state, List<ModelState> candidates) {
         Map<Long, List<ModelState>> modelsByRank = new TreeMap<>(Comparator.reverseOrder());
         Map<ModelState, Integer> counts = new HashMap<>();
-        for (ModelState model : state.getModels()) {
+        for (ModelState model : candidates) {
             int count = state.countReplicas(model, Replica::isStandby);
             if (count < computeTarget(state, model, count)
                     && model.getRollout().getPhase() != Rollout.Phase.CANARY

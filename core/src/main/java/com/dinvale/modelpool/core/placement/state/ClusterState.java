@@ -7,10 +7,9 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WOR
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,6 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The workers, models and replicas. Only this package changes them; the planning rules read them. */
@@ -28,14 +26,13 @@ public final class ClusterState {
     private final LateWorkers lateWorkers = new LateWorkers();
     private final Map<String, Occupancy> occupanciesById = new HashMap<>();
     private final List<Occupancy> occupancies = new ArrayList<>();
-    private final Map<String, ModelState> modelsByName = new LinkedHashMap<>();
-    private final Map<String, ModelState> canariesByName = new LinkedHashMap<>();
+    private final Map<String, ModelState> modelsByName = new HashMap<>();
+    private final Map<String, ModelState> canariesByName = new HashMap<>();
+    private final OrderedModels models = new OrderedModels();
     private final Map<ModelState, List<Replica>> replicasByModel = new HashMap<>();
     private final SequencedSet<Replica> startingReplicas = new LinkedHashSet<>();
     private PolicySnapshot policy = PolicySnapshot.NONE;
-    private List<ModelState> models = List.of();
-    private List<ModelState> reservedModels = List.of();
-    private @Nullable ModelState largestModel;
+
     private Set<String> isolatedGateways = Set.of();
     private long changedNanos;
     private long meanStartNanos;
@@ -77,13 +74,37 @@ public final class ClusterState {
     }
 
     /** Returns the models in the order of their reserves: critical ones, then the largest. Held canaries come last. */
-    public List<ModelState> getModels() {
-        return models;
+    public Collection<ModelState> getModels() {
+        return models.getAll();
     }
 
     /** Returns those of {@link #getModels} that have a reserve. */
-    public List<ModelState> getReservedModels() {
-        return reservedModels;
+    public Collection<ModelState> getReservedModels() {
+        return models.getReserved();
+    }
+
+    /** Returns those of {@link #getModels} that have a reserve, demand or anything left to do. Only they are planned. */
+    public Collection<ModelState> getActiveModels() {
+        return models.getActive();
+    }
+
+    /** Returns up to {@code count} of the other models. Successive calls return each of them in turn. */
+    public List<ModelState> takeInactiveModels(int count) {
+        return models.takeInactive(count);
+    }
+
+    /** Returns a number that stays the same for the model, and differs by 1 between models that were added in turn. */
+    public int getSequence(ModelState model) {
+        return models.getSequence(model);
+    }
+
+    /** The model is active again after its next change or demand. */
+    void deactivateModel(ModelState model) {
+        models.deactivateModel(model);
+    }
+
+    void activateModel(ModelState model) {
+        models.activateModel(model);
     }
 
     public @Nullable ModelState findModel(String name) {
@@ -95,7 +116,7 @@ public final class ClusterState {
     }
 
     public @Nullable ModelState findLargestModel() {
-        return largestModel;
+        return models.findLargest();
     }
 
     public List<Replica> getReplicas(ModelState model) {
@@ -235,29 +256,22 @@ public final class ClusterState {
         artifacts.removeWorker(worker);
     }
 
+    /** Must follow each change of the policy of {@code model}. */
     void putModel(ModelState model) {
+        models.putModel(model);
         (model.isHeldCanary() ? canariesByName : modelsByName).put(model.getName(), model);
     }
 
     void removeModel(ModelState model) {
         (model.isHeldCanary() ? canariesByName : modelsByName).remove(model.getName());
         replicasByModel.remove(model);
+        models.removeModel(model);
     }
 
     /** Follows the calls that put and remove the models of {@code next}. */
     void setPolicy(PolicySnapshot next) {
         policy = next;
         changedNanos = getNanos();
-        Comparator<ModelState> largestFirst = Comparator.comparingLong(model -> -model.getMemoryBytes());
-        models = Stream.concat(
-                        modelsByName.values().stream()
-                                .sorted(Comparator.comparing((ModelState model) -> !model.isCritical())
-                                        .thenComparing(largestFirst)),
-                        canariesByName.values().stream())
-                .toList();
-        reservedModels =
-                models.stream().filter(model -> model.getReserveReplicas() > 0).toList();
-        largestModel = modelsByName.values().stream().min(largestFirst).orElse(null);
     }
 
     /** Returns the held canary of the model if {@code digest} is its own and no longer in service, and otherwise the model. */
@@ -302,7 +316,12 @@ public final class ClusterState {
     }
 
     void markModelsChanged(WorkerState worker) {
-        long nowNanos = getNanos();
-        getOccupancy(worker).getReplicas().forEach(replica -> replica.getModel().markChanged(nowNanos));
+        getOccupancy(worker).getReplicas().forEach(replica -> markChanged(replica.getModel()));
+    }
+
+    /** Has {@code model} planned in each of the next rounds. */
+    void markChanged(ModelState model) {
+        model.markChanged(getNanos());
+        models.activateModel(model);
     }
 }

@@ -1,10 +1,13 @@
 package com.dinvale.modelpool.core.placement.state;
 
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.List;
 
 /** Derives each model's demand and supply from the gateways' reports and the model's replicas. */
@@ -23,6 +26,7 @@ public final class ModelTracker {
         }
         model.getDemand().recordDemand(gatewayId, demand, intervalNanos, nowNanos);
         model.getSlots().recordDemand(demand, nowNanos);
+        state.activateModel(model);
         ModelState canary = state.findHeldCanary(demand.getModel());
         if (canary != null) {
             canary.getSlots().recordDemand(demand, nowNanos);
@@ -58,6 +62,35 @@ public final class ModelTracker {
                         model.isCritical() ? model.getReserveSlots() : 0,
                         state.getReplicas(model).size(),
                         nowNanos);
+    }
+
+    /** Takes the model out of planning if it is idle. It must have been planned since its last change. */
+    public void deactivateIdleModel(ModelState model) {
+        if (isIdle(model)) {
+            state.deactivateModel(model);
+        }
+    }
+
+    /** Returns whether planning would do nothing for the model until a request, a report or the policy changes it. */
+    private boolean isIdle(ModelState model) {
+        long nowNanos = state.getNanos();
+        Rollout rollout = model.getRollout();
+        List<Replica> replicas = state.getReplicas(model);
+        return model.getReserveReplicas() == 0
+                && model.getSlots().getRate() == 0
+                // The gateways may have to be told that a model without a replica cannot load.
+                && !model.getDemand()
+                        .wasRequestedWithin(
+                                replicas.isEmpty() ? LOADS.failureExpiryNanos() : DEMAND.idleNanos(), nowNanos)
+                && (rollout.hasEnded()
+                        || (rollout.getPhase() == Rollout.Phase.HALTED && !rollout.isRollingBack())
+                        || (replicas.isEmpty() && !RolloutRecords.hasVersionChoice(model.getPolicy())))
+                && replicas.size() <= model.getMaxReplicas()
+                && replicas.stream()
+                        .allMatch(replica -> replica.isStandby()
+                                && replica.isServing()
+                                && !replica.isOutdated()
+                                && !state.mustMigrate(replica));
     }
 
     public void updateSupply(ModelState model) {

@@ -49,7 +49,8 @@ public final class PlacementThresholds {
             /* prefetchScansPerPass= */ 32,
             /* prefetchPauseFactor= */ 10,
 
-            /* deferralRoundCount= */ 64);
+            /* deferralRoundCount= */ 64,
+            /* inactiveModelsPerPass= */ 1000);
     public static final Repacking REPACKING = new Repacking(
             /* maxChainLength= */ 3,
             /* visitsPerSearch= */ 40_000,
@@ -186,6 +187,7 @@ public final class PlacementThresholds {
      * @param prefetchScansPerPass the models after this many with missing copies are planned when those are done
      * @param prefetchPauseFactor the next pass over the prefetches begins after this multiple of the time of the last
      * @param deferralRoundCount changes that are not urgent reach every worker within this many rounds
+     * @param inactiveModelsPerPass the models without demand whose standby replicas one pass plans
      */
     public record Work(
             long roundNanos,
@@ -197,7 +199,8 @@ public final class PlacementThresholds {
             int prefetchScansPerPass,
             int prefetchPauseFactor,
 
-            int deferralRoundCount) {}
+            int deferralRoundCount,
+            int inactiveModelsPerPass) {}
 
     /**
      * How far the search for moves of pinned replicas goes.

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.placement.state;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 
+import com.dinvale.modelpool.api.ModelChanges;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
@@ -12,8 +13,10 @@ import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the policy and the planner's actions to a {@link ClusterState}, and sends the assignments that result. */
@@ -42,7 +45,7 @@ public final class StateWriter {
         state.startRound();
         long nowNanos = state.getNanos();
         failedSearchCount = 0;
-        for (ModelState model : state.getModels()) {
+        for (ModelState model : state.getActiveModels()) {
             boolean waiting =
                     model.isSearchDelayed(Purpose.RESERVE, nowNanos) || model.isSearchDelayed(Purpose.DEMAND, nowNanos);
             failedSearchCount += waiting ? 1 : 0;
@@ -95,7 +98,7 @@ public final class StateWriter {
                 evictReplica(replica, cause, message);
             case Action.Retire(Replica replica, boolean retiring) -> {
                 replica.setRetiring(retiring, nowNanos);
-                replica.getModel().markChanged(nowNanos);
+                state.markChanged(replica.getModel());
             }
             case Action.Prefetch(WorkerState worker, ApprovedArtifact artifact) -> {
                 state.getArtifacts().recordPrefetch(worker, artifact, nowNanos);
@@ -129,16 +132,13 @@ public final class StateWriter {
     }
 
     public void applyPolicy(PolicySnapshot next) {
-        for (ModelState model : state.getModels()) {
-            ModelPolicy policy = next.findModel(model.getName());
-            if (policy == null) {
-                List.copyOf(state.getReplicas(model))
-                        .forEach(
-                                replica -> evictReplica(replica, Eviction.Cause.NOT_APPROVED, "the model was removed"));
-                state.removeModel(model);
-            }
+        ModelChanges changes = next.compareModels(state.getPolicy());
+        for (String name : changes.listRemovedNames()) {
+            Stream.of(state.findModel(name), state.findHeldCanary(name))
+                    .filter(Objects::nonNull)
+                    .forEach(this::removeModel);
         }
-        next.getPolicy().getModelsList().forEach(this::applyModel);
+        changes.changed().forEach(this::applyModel);
         state.setPolicy(next);
         Set<String> cordoned = Set.copyOf(next.getPolicy().getCordonedWorkersList());
         for (Occupancy occupancy : state.getOccupancies()) {
@@ -153,11 +153,15 @@ public final class StateWriter {
         assignments.flushUrgent();
     }
 
+    private void removeModel(ModelState model) {
+        List.copyOf(state.getReplicas(model))
+                .forEach(replica -> evictReplica(replica, Eviction.Cause.NOT_APPROVED, "the model was removed"));
+        state.removeModel(model);
+    }
+
     private void applyModel(ModelPolicy policy) {
         ModelState known = state.findModel(policy.getName());
-        if (known != null && known.getPolicy().equals(policy)) {
-            return;
-        }
+
         RolloutRecord record = RolloutRecords.getRecord(policy);
         ModelState model = updateModel(known, policy, record, null);
         ModelState canary = state.findHeldCanary(policy.getName());
@@ -183,12 +187,13 @@ public final class StateWriter {
     private ModelState updateModel(
             @Nullable ModelState known, ModelPolicy policy, RolloutRecord record, @Nullable ModelState parent) {
         ModelState model = known != null ? known : new ModelState(policy, record, parent, state.getNanos());
-        state.putModel(model);
+
         Rollout before = model.getRollout();
         ReplicaVersion targetBefore = before.getTargetVersion();
         model.setPolicy(policy, record);
+        state.putModel(model);
         boolean retargeted = model.getRollout() != before || !targetBefore.equals(before.getTargetVersion());
-        model.markChanged(state.getNanos());
+        state.markChanged(model);
         model.retrySearches();
         for (Replica replica : List.copyOf(state.getReplicas(model))) {
             if (model.findArtifact(replica.getDigest()) == null) {
