@@ -35,7 +35,8 @@ final class EnvironmentDefaults implements IDefaultValueProvider {
         if (!(argument instanceof OptionSpec option)
                 || option.usageHelp()
                 || option.versionHelp()
-                || isOverridden(option)) {
+                || isOverridden(option)
+                || selectsZoneToChange(option)) {
             return null;
         }
         String name = option.longestName();
@@ -46,6 +47,13 @@ final class EnvironmentDefaults implements IDefaultValueProvider {
             return value.matches("\\d+") ? value : null;
         }
         return selectsAnotherCluster(option) ? null : value;
+    }
+
+    /** {@code MODELPOOL_ZONE} is the zone of this host, and must not make {@code drain} empty all of it. */
+    private static boolean selectsZoneToChange(OptionSpec option) {
+        return option.longestName().equals("--zone")
+                && option.command().positionalParameters().stream()
+                        .anyMatch(parameter -> parameter.paramLabel().equals("WORKER"));
     }
 
     /** A given flag must have no default from the environment, because picocli sets it to the opposite of its default. */

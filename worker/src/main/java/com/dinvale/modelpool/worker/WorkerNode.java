@@ -123,6 +123,7 @@ public final class WorkerNode implements RunningNode {
                 .setArtifactAddress(artifacts.getAdvertisedAddress().toString())
                 .setHttpAddress(node.getAdvertisedAddress(http.getPort()).toString())
                 .setZone(settings.zone())
+                .putAllLabels(settings.labels())
                 .setSlotCount(settings.slotCount())
                 .setMemoryBytes(settings.memoryBytes())
                 .setMachineId(MachineId.readMachineId())

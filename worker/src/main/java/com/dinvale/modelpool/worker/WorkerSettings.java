@@ -5,6 +5,7 @@ import com.dinvale.modelpool.artifact.TransferSettings;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The settings of the worker role.
@@ -17,6 +18,7 @@ public record WorkerSettings(
         List<Address> controllers,
         TransferSettings transfer,
         String zone,
+        Map<String, String> labels,
         int slotCount,
         long memoryBytes,
         int maxModels,

@@ -64,6 +64,24 @@ final class Fields {
         return new Fields(getPath(key), getValue(key), allowedKeys);
     }
 
+    /** Returns a mapping with any keys, whose letter case counts. A boolean or a whole number needs no quotes. */
+    Map<String, String> getTextMapping(String key) {
+        if (!(getValue(key) instanceof Map<?, ?> mapping)) {
+            throw createError(key, "a mapping");
+        }
+        Map<String, String> texts = new HashMap<>();
+        mapping.forEach((name, value) -> texts.put(convertText(getPath(key), name), convertText(getPath(key), value)));
+        return texts;
+    }
+
+    private static String convertText(String path, @Nullable Object value) {
+        if (value instanceof String || value instanceof Boolean || value instanceof Integer || value instanceof Long) {
+            return value.toString();
+        }
+        throw new InvalidInputException(
+                path + " has an entry that is " + describeValue(value) + "; expected a string, which may need quotes");
+    }
+
     List<?> getList(String key, int maxLength) {
         if (!(getValue(key) instanceof List<?> list)) {
             throw createError(key, "a list");

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +37,8 @@ public final class ModelSchema {
     /** A key that releases with a lower {@link #VERSION} than {@code version} may not know. */
     public record AddedKey(String name, int version, Predicate<ModelPolicy> presence) {}
 
-    public static final List<AddedKey> ADDED_KEYS = List.of(
-            new AddedKey("canary", 1, model -> !model.getCanaryDigest().isEmpty()),
-            new AddedKey("max_request_size", 1, model -> model.getMaxRequestBytes() != 0),
-            new AddedKey("prefetch", 1, ModelPolicy::getPrefetchDisabled));
+    public static final List<AddedKey> ADDED_KEYS =
+            List.of(new AddedKey("worker_selector", 2, model -> model.getWorkerSelectorCount() > 0));
 
     private static final List<String> KEYS = List.of(
             "name",
@@ -56,7 +55,8 @@ public final class ModelSchema {
             "standby_replicas",
             "max_replicas",
             "max_request_size",
-            "prefetch");
+            "prefetch",
+            "worker_selector");
     /** The fallback is sent in a header. */
     private static final Pattern FALLBACK = Pattern.compile("[!-~]([ -~]{0,254}[!-~])?");
 
@@ -108,6 +108,10 @@ public final class ModelSchema {
         parseReplicaLimits(fields, model);
         if (fields.hasKey("max_request_size")) {
             model.setMaxRequestBytes(fields.getSize("max_request_size", MAX_REQUEST_BYTES));
+        }
+        if (fields.hasKey("worker_selector")) {
+            model.putAllWorkerSelector(WorkerLabels.validateLabels(
+                    fields.getPath("worker_selector"), fields.getTextMapping("worker_selector")));
         }
         model.setPrefetchDisabled(fields.hasKey("prefetch") && !fields.getBoolean("prefetch"));
         return model.build();
@@ -246,6 +250,9 @@ public final class ModelSchema {
         }
         if (model.getPrefetchDisabled()) {
             entry.put("prefetch", false);
+        }
+        if (model.getWorkerSelectorCount() > 0) {
+            entry.put("worker_selector", new TreeMap<>(model.getWorkerSelectorMap()));
         }
         return entry;
     }

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.Priority;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +81,20 @@ class PoolFileTest {
                 .hasMessageContaining("max_request_size is '65MiB'; expected 1 byte to 64MiB");
         assertThatThrownBy(() -> PoolFile.parseYaml(text.replace("False", "never")))
                 .hasMessageContaining("prefetch is 'never'; expected one of true, false");
+    }
+
+    @Test
+    void readsAndFormatsAWorkerSelector() {
+        String text = SAMPLE.replace(
+                "max_replicas: 400", "worker_selector: {spot: false, example.com/Tier: '1.10', generation: 5}");
+        PoolFile pool = PoolFile.parseYaml(text);
+        assertThat(pool.models().getFirst().getWorkerSelectorMap())
+                .isEqualTo(Map.of("spot", "false", "example.com/Tier", "1.10", "generation", "5"));
+        assertThat(PoolFile.parseYaml(pool.formatYaml())).isEqualTo(pool);
+        assertThatThrownBy(() -> PoolFile.parseYaml(text.replace("'1.10'", "1.10")))
+                .hasMessageContaining("worker_selector has an entry that is 1.1; expected a string");
+        assertThatThrownBy(() -> PoolFile.parseYaml(text.replace("'1.10'", "'a b'")))
+                .hasMessageContaining("worker_selector has the value 'a b' for the key 'example.com/Tier'");
     }
 
     @Test

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.cli.node;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.pool.WorkerLabels;
 import com.dinvale.modelpool.cli.artifact.TransferOptions;
 import com.dinvale.modelpool.cli.options.Converters;
 import com.dinvale.modelpool.runtime.Linux;
@@ -14,7 +15,9 @@ import com.dinvale.modelpool.worker.process.CpuTopology;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,6 +55,13 @@ public final class WorkerCommand extends NodeCommand {
 
     @Option(names = "--max-models", paramLabel = "N", description = "Limit on replicas (default: ${DEFAULT-VALUE}).")
     int maxModels = 8;
+
+    @Option(
+            names = "--label",
+            split = ",",
+            paramLabel = "KEY=VALUE",
+            description = "A label that a model's worker_selector can require. May be repeated.")
+    List<String> labels = List.of();
 
     @Option(
             names = "--cpu-isolation",
@@ -104,6 +114,7 @@ public final class WorkerCommand extends NodeCommand {
                         links.controllers,
                         transfer.createSettings(memory),
                         zone,
+                        parseLabels(),
                         slots,
                         memory,
                         maxModels,
@@ -114,6 +125,20 @@ public final class WorkerCommand extends NodeCommand {
                         allowsProcessRuntime));
         releaseStartPermit();
         return node;
+    }
+
+    private Map<String, String> parseLabels() {
+        Map<String, String> parsed = new HashMap<>();
+        for (String label : labels) {
+            int index = label.indexOf('=');
+            if (index < 0) {
+                throw new InvalidInputException("--label is '" + label + "'; expected KEY=VALUE");
+            }
+            if (parsed.put(label.substring(0, index), label.substring(index + 1)) != null) {
+                throw new InvalidInputException("--label has the duplicate key '" + label.substring(0, index) + "'");
+            }
+        }
+        return WorkerLabels.validateLabels("--label", parsed);
     }
 
     /** Lets the next worker of this machine start. The launch script has acquired the permit (start-permit.sh). */

@@ -55,6 +55,10 @@ public final class PlanCommand implements Callable<Integer> {
             description = "Share of the model's replicas that fail at once (default: ${DEFAULT-VALUE}).")
     double failureShare = 0.1;
 
+    @Option(names = "--zones", paramLabel = "N", description = "Also hold the p99 through the loss of one of N zones.")
+    @Nullable
+    Integer zoneCount;
+
     @Option(
             names = "--slots-per-replica",
             paramLabel = "N",
@@ -93,7 +97,7 @@ public final class PlanCommand implements Callable<Integer> {
                 rate,
                 profile.serviceTimes(),
                 budget.toNanos(),
-                failureShare,
+                computeFailureShare(),
                 slotsPerReplica,
                 roundTrip.toNanos(),
                 maxUtilization,
@@ -102,6 +106,14 @@ public final class PlanCommand implements Callable<Integer> {
         out.println(json ? formatJson(plan, memoryMib) : formatText(plan, memoryMib));
         out.flush();
         return 0;
+    }
+
+    /** The sizer rounds the lost replicas up, which gives those of the fullest zone. */
+    private double computeFailureShare() {
+        if (zoneCount != null && zoneCount < 2) {
+            throw new InvalidInputException("--zones is " + zoneCount + "; expected at least 2");
+        }
+        return zoneCount == null || failureShare < 0 ? failureShare : Math.max(failureShare, 1.0 / zoneCount);
     }
 
     private ModelProfile readProfile() {

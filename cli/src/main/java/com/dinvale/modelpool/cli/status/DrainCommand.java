@@ -1,22 +1,22 @@
 package com.dinvale.modelpool.cli.status;
 
 import com.dinvale.modelpool.api.OperationFailedException;
-import com.dinvale.modelpool.cli.admin.AdminCommand;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.launcher.Polling;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-/** Cordons a worker and waits until it is empty. */
+/** Cordons a worker or a zone and waits until it is empty. */
 @Command(
         name = "drain",
-        description = "Move a worker's replicas elsewhere, loading each replacement first. Refuses to break a reserve.")
-public final class DrainCommand extends AdminCommand {
-    @Parameters(paramLabel = "WORKER")
-    String id = "";
+        description =
+                "Move the replicas of a worker or a zone elsewhere, loading each replacement first. Refuses to break a reserve.")
+public final class DrainCommand extends CordonCommand {
 
     @Option(
             names = "--timeout",
@@ -31,29 +31,43 @@ public final class DrainCommand extends AdminCommand {
 
     @Override
     protected void runCommand(AdminClient client) {
-        String path = "/v1/workers/" + encodeUriPart(id);
-        JsonNode reply = client.sendRequest("POST", path + "/drain", "{}").requireSuccess();
+
+        JsonNode reply =
+                client.sendRequest("POST", getTargetPath() + "/drain", "{}").requireSuccess();
+        Deque<String> remainingIds = new ArrayDeque<>(
+                zone.isEmpty()
+                        ? List.of(workerId)
+                        : reply.path("workers")
+                                .valueStream()
+                                .map(JsonNode::asString)
+                                .toList());
         if (!noWait) {
             Polling.waitUntil(
                     timeout,
-                    () -> id + " to be empty; it stays cordoned, and 'modelpool workers' shows what it still holds",
-                    () -> isEmpty(client, path));
+                    () -> remainingIds.getFirst()
+                            + " to be empty; it stays cordoned, and 'modelpool workers' shows what it still holds",
+                    () -> {
+                        while (!remainingIds.isEmpty() && isEmpty(client, remainingIds.getFirst())) {
+                            remainingIds.removeFirst();
+                        }
+                        return remainingIds.isEmpty();
+                    });
         }
         printResult(
                 reply,
-                id
+                getTargetName()
                         + (noWait
                                 ? " is cordoned"
-                                : live
+                                : live || !zone.isEmpty()
                                         ? " is cordoned and empty"
                                         : " is lost, its replicas are replaced, and it is cordoned")
                         + " at revision " + reply.path("revision").asLong());
     }
 
     /** A lost worker is listed without replicas, although it may hold the only ready ones. */
-    private boolean isEmpty(AdminClient client, String path) {
+    private boolean isEmpty(AdminClient client, String id) {
         try {
-            JsonNode worker = client.getJson(path);
+            JsonNode worker = client.getJson("/v1/workers/" + encodeUriPart(id));
             live = worker.path("live").asBoolean();
             return live
                     ? worker.path("replicas").isEmpty()

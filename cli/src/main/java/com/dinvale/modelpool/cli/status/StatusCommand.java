@@ -199,6 +199,13 @@ public final class StatusCommand extends AdminCommand {
                                 .filter(worker -> worker.path("impaired").asBoolean())
                                 .map(worker -> worker.path("id")))
                 + formatNames("Failing models", status.path("failing_models").valueStream())
+                + formatNames(
+                        "Reserves that would not survive the loss of a zone",
+                        status.path("zone_risks")
+                                .valueStream()
+                                .map(risk -> JsonNodeFactory.instance.stringNode(
+                                        risk.path("model").asString() + " ("
+                                                + risk.path("zone").asString() + ")")))
                 + (status.path("gateway_wait_cause").isString()
                         ? "\nWaiting: " + status.path("gateway_wait_cause").asString()
                         : "");

@@ -1,24 +1,20 @@
 package com.dinvale.modelpool.cli.status;
 
-import com.dinvale.modelpool.cli.admin.AdminCommand;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** Ends a drain. */
-@Command(name = "uncordon", description = "Let a drained worker take replicas again.")
-public final class UncordonCommand extends AdminCommand {
-    @Parameters(paramLabel = "WORKER")
-    String id = "";
+@Command(name = "uncordon", description = "Let a drained worker or zone take replicas again.")
+public final class UncordonCommand extends CordonCommand {
 
     @Override
     protected void runCommand(AdminClient client) {
-        JsonNode reply = client.sendRequest("POST", "/v1/workers/" + encodeUriPart(id) + "/uncordon", "{}")
-                .requireSuccess();
+        JsonNode reply =
+                client.sendRequest("POST", getTargetPath() + "/uncordon", "{}").requireSuccess();
         printResult(
                 reply,
-                id + " takes replicas again at revision "
+                getTargetName() + " takes replicas again at revision "
                         + reply.path("revision").asLong());
     }
 }

@@ -38,6 +38,13 @@ public final class WorkersCommand {
                     .put("id", worker.path("id").asString())
                     .put("state", formatState(worker))
                     .put("zone", worker.path("zone").asString())
+                    .put(
+                            "labels",
+                            worker.path("labels")
+                                    .propertyStream()
+                                    .map(label -> label.getKey() + "="
+                                            + label.getValue().asString())
+                                    .collect(Collectors.joining(",")))
                     .put("revision", worker.path("revision").asLong())
                     .put(
                             "replicas",
@@ -45,7 +52,15 @@ public final class WorkersCommand {
                                     .valueStream()
                                     .map(ListWorkers::formatReplica)
                                     .collect(Collectors.joining(", "))));
-            printTable(rows.objectNode().set("rows", rows), "rows", "id", "state", "zone", "revision", "replicas");
+            printTable(
+                    rows.objectNode().set("rows", rows),
+                    "rows",
+                    "id",
+                    "state",
+                    "zone",
+                    "labels",
+                    "revision",
+                    "replicas");
         }
 
         private static String formatState(JsonNode worker) {

@@ -11,8 +11,26 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 class PlanCommandTest {
+    @ParameterizedTest
+    @CsvSource({"2", "3", "5"})
+    void otherZonesHoldTheBusySlots(int zoneCount) {
+        StringWriter output = new StringWriter();
+
+        new CommandLine(new PlanCommand())
+                .setOut(new PrintWriter(output))
+                .execute("--rate=3000", "--p99=PT0.18S", "--service-time=PT0.03S", "--zones=" + zoneCount, "--json");
+
+        JsonNode plan = JsonMapper.shared().readTree(output.toString());
+        int replicaCount = plan.path("replicas").asInt();
+        assertThat(replicaCount - Math.ceilDiv(replicaCount, zoneCount))
+                .isEqualTo(plan.path("surviving_slots").asInt())
+                .isBetween(91, 110);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 320", "2, 640", "4, 1280"})
     void memoryCoversARequestInEverySlotOfAReplica(int slotCount, int expectedMib, @TempDir Path directory)

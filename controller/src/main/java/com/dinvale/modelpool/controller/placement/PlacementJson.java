@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
 import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import java.time.Instant;
+import java.util.TreeMap;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -30,6 +31,7 @@ final class PlacementJson {
                 .put("slots", worker.spec().getSlotCount())
                 .put("memory_bytes", worker.spec().getMemoryBytes())
                 .put("max_models", worker.spec().getMaxModels());
+        new TreeMap<>(worker.spec().getLabelsMap()).forEach(json.putObject("labels")::put);
         if (!withReplicas) {
             return json;
         }

@@ -11,13 +11,13 @@ import com.dinvale.modelpool.core.placement.ClusterInspector;
 import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
 import com.dinvale.modelpool.core.placement.ModelView;
 import com.dinvale.modelpool.core.placement.Planner;
+import com.dinvale.modelpool.core.placement.ZoneRisk;
 import com.dinvale.modelpool.core.policy.Author;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -45,8 +45,11 @@ final class PlacementRoutes {
             boolean settled,
             List<String> failingModels,
             @Nullable String gatewayWaitCause,
+            List<ZoneRisk> zoneRisks,
             ClusterInspector.PrefetchView prefetch,
             Iterator<ObjectNode> workers) {}
+
+    record CordonReply(long revision, List<String> workers) {}
 
     record ModelsView(int modelCount, Iterator<ModelView> models) {}
 
@@ -69,6 +72,8 @@ final class PlacementRoutes {
         routes.addRoute("POST", "/v1/models/{name}/load", this::requestReplica);
         routes.addRoute("POST", "/v1/workers/{id}/drain", this::drainWorker);
         routes.addRoute("POST", "/v1/workers/{id}/uncordon", this::uncordonWorker);
+        routes.addRoute("POST", "/v1/zones/{zone}/drain", this::drainZone);
+        routes.addRoute("POST", "/v1/zones/{zone}/uncordon", this::uncordonZone);
         routes.addRoute("DELETE", "/v1/workers/{id}", this::removeWorker);
     }
 
@@ -91,6 +96,7 @@ final class PlacementRoutes {
                 planner.isSettled() && failingModels.isEmpty(),
                 failingModels,
                 context.findGatewayWaitCause().orElse(null),
+                planner.createInspector().listZoneRisks(),
                 planner.createInspector().describePrefetches(),
                 workers.stream()
                         .map(worker -> PlacementJson.createWorker(worker, withReplicas))
@@ -150,27 +156,59 @@ final class PlacementRoutes {
     private CompletableFuture<?> drainWorker(AdminRequest request) {
         String id = getWorker(request.getParameter("id")).id();
         requireDiscovered();
-        return writer.changePolicy(request.author(), "drain " + id, policy -> addCordon(policy, id))
-                .thenApply(revision -> Map.of("revision", revision));
+        return addCordons(request.author(), id, List.of(id));
     }
 
-    /** Runs inside the serialized change, so that concurrent drains cannot count on the same free capacity. */
-    private Policy addCordon(Policy policy, String id) {
-        Set<String> cordoned = new HashSet<>(policy.getCordonedWorkersList());
-        if (!cordoned.add(id)) {
-            return policy;
+    private CompletableFuture<?> drainZone(AdminRequest request) {
+        String zone = request.getParameter("zone");
+        return addCordons(request.author(), "zone " + zone, listWorkerIds(zone));
+    }
+
+    private CompletableFuture<?> uncordonZone(AdminRequest request) {
+        String zone = request.getParameter("zone");
+        return removeCordons(request.author(), "uncordon zone " + zone, listWorkerIds(zone));
+    }
+
+    private List<String> listWorkerIds(String zone) {
+        requireDiscovered();
+        List<String> ids = planner.createInspector().listWorkers().stream()
+                .filter(worker -> worker.spec().getZone().equals(zone))
+                .map(WorkerView::id)
+                .toList();
+        if (ids.isEmpty()) {
+            throw new AdminException(404, "the leader knows no worker in zone '" + zone + "'");
         }
-        String brokenReserve = planner.createInspector().findBrokenReserve(cordoned);
-        if (brokenReserve != null) {
-            throw new AdminException(409, "draining " + id + " would break a reserve: " + brokenReserve);
-        }
-        return policy.toBuilder().addCordonedWorkers(id).build();
+        return ids;
+    }
+
+    /** The check runs inside the serialized change, so that concurrent drains cannot count on the same free capacity. */
+    private CompletableFuture<?> addCordons(Author author, String subject, List<String> ids) {
+        return writer.changePolicy(author, "drain " + subject, policy -> {
+                    Set<String> cordoned = new LinkedHashSet<>(policy.getCordonedWorkersList());
+                    if (!cordoned.addAll(ids)) {
+                        return policy;
+                    }
+                    String brokenReserve = planner.createInspector().findBrokenReserve(cordoned);
+                    if (brokenReserve != null) {
+                        throw new AdminException(
+                                409, "draining " + subject + " would break a reserve: " + brokenReserve);
+                    }
+                    return replaceCordons(policy, cordoned);
+                })
+                .thenApply(revision -> new CordonReply(revision, ids));
+    }
+
+    private static Policy replaceCordons(Policy policy, Set<String> cordoned) {
+        return policy.toBuilder()
+                .clearCordonedWorkers()
+                .addAllCordonedWorkers(cordoned)
+                .build();
     }
 
     private CompletableFuture<?> uncordonWorker(AdminRequest request) {
         String id = request.getParameter("id");
         requireKnown(id);
-        return removeCordon(request.author(), "uncordon " + id, id);
+        return removeCordons(request.author(), "uncordon " + id, List.of(id));
     }
 
     private CompletableFuture<?> removeWorker(AdminRequest request) {
@@ -181,7 +219,7 @@ final class PlacementRoutes {
             throw new AdminException(409, "worker " + id + " is live; drain and stop it first");
         }
         core.removeWorker(id);
-        return removeCordon(request.author(), "remove worker " + id, id);
+        return removeCordons(request.author(), "remove worker " + id, List.of(id));
     }
 
     /** A cordon outlives the leader that knew its worker. */
@@ -191,18 +229,11 @@ final class PlacementRoutes {
         }
     }
 
-    private CompletableFuture<?> removeCordon(Author author, String summary, String id) {
-        return writer.changePolicy(
-                        author,
-                        summary,
-                        policy -> policy.getCordonedWorkersList().contains(id)
-                                ? policy.toBuilder()
-                                        .clearCordonedWorkers()
-                                        .addAllCordonedWorkers(policy.getCordonedWorkersList().stream()
-                                                .filter(other -> !other.equals(id))
-                                                .toList())
-                                        .build()
-                                : policy)
-                .thenApply(revision -> Map.of("revision", revision));
+    private CompletableFuture<?> removeCordons(Author author, String summary, List<String> ids) {
+        return writer.changePolicy(author, summary, policy -> {
+                    Set<String> cordoned = new LinkedHashSet<>(policy.getCordonedWorkersList());
+                    return cordoned.removeAll(Set.copyOf(ids)) ? replaceCordons(policy, cordoned) : policy;
+                })
+                .thenApply(revision -> new CordonReply(revision, ids));
     }
 }

@@ -14,20 +14,20 @@ import org.junit.jupiter.api.Test;
 class SchemaCheckTest {
     private static final ModelPolicy PLAIN =
             ModelPolicy.newBuilder().setName("model").build();
-    private static final ModelPolicy LIMITED =
-            PLAIN.toBuilder().setMaxRequestBytes(1).build();
+    private static final ModelPolicy SELECTIVE =
+            PLAIN.toBuilder().putWorkerSelector("spot", "false").build();
 
     @Test
     void newSettingWaitsForEveryController() {
-        assertThatThrownBy(() -> checkChange(PLAIN, LIMITED, 0))
-                .hasMessageContainingAll("models[model].max_request_size", "controller-2");
-        assertThatCode(() -> checkChange(PLAIN, LIMITED, ModelSchema.VERSION)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> checkChange(PLAIN, SELECTIVE, 1))
+                .hasMessageContainingAll("models[model].worker_selector", "controller-2");
+        assertThatCode(() -> checkChange(PLAIN, SELECTIVE, ModelSchema.VERSION)).doesNotThrowAnyException();
     }
 
     @Test
     void existingSettingBlocksNoChange() {
-        assertThatCode(() ->
-                        checkChange(LIMITED, LIMITED.toBuilder().setQuotaRate(5).build(), 0))
+        assertThatCode(() -> checkChange(
+                        SELECTIVE, SELECTIVE.toBuilder().setQuotaRate(5).build(), 0))
                 .doesNotThrowAnyException();
     }
 

@@ -103,6 +103,10 @@ public final class ClusterInspector {
                 .toList();
     }
 
+    public List<ZoneRisk> listZoneRisks() {
+        return ZoneRisk.listRisks(state);
+    }
+
     public PrefetchView describePrefetches() {
         return new PrefetchView(
                 prefetchPlan.pendingCopies(),

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.placement;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.MILLISECOND;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
+import com.dinvale.modelpool.api.pool.WorkerLabels;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
@@ -10,6 +11,7 @@ import com.dinvale.modelpool.core.placement.state.DemandEstimator;
 import com.dinvale.modelpool.core.placement.state.DigestStatistics;
 import com.dinvale.modelpool.core.placement.state.EventLog;
 import com.dinvale.modelpool.core.placement.state.ModelState;
+import com.dinvale.modelpool.core.placement.state.Occupancy;
 import com.dinvale.modelpool.core.placement.state.PendingCause;
 import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import com.dinvale.modelpool.core.placement.state.Purpose;
@@ -18,6 +20,7 @@ import com.dinvale.modelpool.core.placement.state.Rollout;
 import com.dinvale.modelpool.core.placement.state.SlotEstimate;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -27,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** Creates the {@link ModelView} of one model. */
 final class ModelDescriber {
     private static final int SAMPLE_COUNT = 200;
-    private static final String FORBIDDEN_RUNTIME = "no worker was started with --allow-process-runtime";
 
     private record Limit(String name, String explanation) {}
 
@@ -151,12 +153,13 @@ final class ModelDescriber {
         String reason = rollout.getHaltReason();
         boolean blocked = model.getPendingCause(Purpose.ROLLOUT) == PendingCause.NO_CAPACITY;
         PlacementEvent failure = model.findLastFailure();
+        String missingWorker = describeMissingWorker();
         if (!model.hasTarget()) {
             phase = "failed";
             reason = "no digest is approved";
-        } else if (isRuntimeForbidden()) {
+        } else if (missingWorker != null) {
             blocked = true;
-            reason = FORBIDDEN_RUNTIME;
+            reason = missingWorker;
         } else if (!rollout.isOnTrial()
                 && state.countReplicas(model, Replica::isServing) == 0
                 && model.isFailingToLoad(nowNanos)
@@ -196,11 +199,24 @@ final class ModelDescriber {
         return loadingCount > 0 ? loadingCount + " replicas are loading" : rollout.getWaitReason();
     }
 
-    private boolean isRuntimeForbidden() {
+    /** Returns why no worker may run the model; null if one may, or if there are no workers. */
+    private @Nullable String describeMissingWorker() {
         ReplicaVersion version = model.getRollout().getTargetVersion();
-        return !state.getOccupancies().isEmpty()
-                && state.getOccupancies().stream()
-                        .noneMatch(occupancy -> occupancy.getWorker().allowsRuntime(version));
+        boolean selected = false;
+        for (Occupancy occupancy : state.getOccupancies()) {
+            if (occupancy.getWorker().isSelectedBy(model)) {
+                if (occupancy.getWorker().allowsRuntime(version)) {
+                    return null;
+                }
+                selected = true;
+            }
+        }
+        Map<String, String> selector = model.getPolicy().getWorkerSelectorMap();
+        String workers =
+                selector.isEmpty() ? "no worker" : "no worker with the labels " + WorkerLabels.formatLabels(selector);
+        return selected
+                ? workers + " was started with --allow-process-runtime"
+                : state.getOccupancies().isEmpty() ? null : "there is " + workers + ", which worker_selector requires";
     }
 
     private ModelView.@Nullable Canary describeCanary() {
@@ -225,8 +241,9 @@ final class ModelDescriber {
         if (!model.hasTarget()) {
             return new Limit("no_digest", "no digest is approved, so every request is refused with NO_CAPACITY");
         }
-        if (replicas.ready() == 0 && isRuntimeForbidden()) {
-            return new Limit("capacity", FORBIDDEN_RUNTIME);
+        String missingWorker = replicas.ready() == 0 ? describeMissingWorker() : null;
+        if (missingWorker != null) {
+            return new Limit("capacity", missingWorker);
         }
         if (replicas.ready() == 0 && failing) {
             return new Limit("load_failures", "no replica is ready, and its loads keep failing");

@@ -53,10 +53,11 @@ final class PlannerBenchmark {
     }
 
     private static void addCatalog(SimulatedPool pool, int modelCount) {
+        IntStream.range(0, modelCount / 100).forEach(index -> pool.ratesByModel.put("catalog-" + index, 10.0));
+        pool.excerptNames = pool.ratesByModel.keySet();
         pool.addModels(IntStream.range(0, modelCount)
                 .mapToObj(index -> pool.createModel("catalog-" + index, Priority.STANDARD, 20, 5, 0, 0))
                 .toArray(ModelPolicy.Builder[]::new));
-        IntStream.range(0, modelCount / 100).forEach(index -> pool.ratesByModel.put("catalog-" + index, 10.0));
     }
 
     private void timeRound(SimulatedPool pool, Runnable round) {

@@ -39,6 +39,24 @@ class PlannerDemandTest {
                         .build());
     }
 
+    /** The leader reads its clock for each model that it visits. */
+    @Test
+    void modelsWithoutTrafficAddNoWorkToARoundAndStillLoadOnDemand() {
+        pool.addWorkers(4, SimulatedPool.createSpec(2, 3072, 3));
+        pool.addModels(IntStream.range(0, 5000)
+                .mapToObj(index -> pool.createModel("tail-" + index, Priority.STANDARD, 16, 1, 0, 0))
+                .toArray(ModelPolicy.Builder[]::new));
+        pool.advanceSeconds(5);
+        AtomicLong readCount = new AtomicLong();
+        pool.minLeaderNanos = () -> Long.MIN_VALUE + readCount.incrementAndGet();
+
+        pool.advanceSeconds(1);
+        assertThat(readCount).hasValueLessThan(5000);
+
+        pool.planner.requestReplica("tail-4321");
+        assertThat(pool.advanceUntil(() -> pool.loadCount == 1)).isLessThan(0.1);
+    }
+
     /** Each reading of the leader's clock takes 20 microseconds, so that a round needs over 25 ms to visit the models. Some of them are promoted or demoted in each round. */
     @Test
     void surgeGetsLoadsAlthoughVisitingTheModelsTakesLongerThanARound() {

@@ -49,6 +49,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link LeaderCore} with production workers and Poisson demand reports, in virtual time. */
 final class SimulatedPool {
@@ -105,6 +106,10 @@ final class SimulatedPool {
     double loadingSlowdown = 1;
     /** A load takes this long for each byte, besides {@link #loadNanos}. */
     double loadNanosPerByte;
+
+    /** The models in each worker's excerpt of the policy, besides those of its replicas; null for all. */
+    @Nullable
+    Set<String> excerptNames;
 
     int startingCount;
     int loadCount;

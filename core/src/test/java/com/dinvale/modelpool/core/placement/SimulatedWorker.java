@@ -152,7 +152,9 @@ final class SimulatedWorker {
 
     private void applyPolicy(PolicySnapshot policy) {
         core.applyPolicyExcerpt(policy.createExcerpt(Stream.concat(
-                        policy.getPolicy().getModelsList().stream().map(ModelPolicy::getName),
+                        pool.excerptNames != null
+                                ? pool.excerptNames.stream()
+                                : policy.getPolicy().getModelsList().stream().map(ModelPolicy::getName),
                         core.listReplicas().stream().map(ReplicaStatus::getModel))
                 .collect(Collectors.toSet())));
     }

@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.REP
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
 import static com.dinvale.modelpool.core.placement.state.Replica.UNPINNED;
 
+import com.dinvale.modelpool.api.pool.WorkerLabels;
 import com.dinvale.modelpool.core.placement.reserve.Node.Capacity;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
@@ -139,7 +140,10 @@ final class LayoutSearch {
 
     /** A reserve that a search left with {@code shortfall}. {@code exhausted} says that it ran out of visits. */
     record Failure(Reserve reserve, Shortfall shortfall, boolean exhausted) {
-        String formatMessage(String workers) {
+        String formatMessage(String allWorkers) {
+            String workers = reserve.workerSelector().isEmpty()
+                    ? allWorkers
+                    : allWorkers + " that match worker_selector " + WorkerLabels.formatLabels(reserve.workerSelector());
             return shortfall.replicaCount() > 0
                     ? String.format(
                             Locale.ROOT,

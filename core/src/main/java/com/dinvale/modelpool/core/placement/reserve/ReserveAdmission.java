@@ -127,6 +127,9 @@ public final class ReserveAdmission {
     private static boolean exceedsReserve(Reserve next, Reserve previous) {
         return next.replicaCount() > previous.replicaCount()
                 || next.slots() > previous.slots()
+                || !previous.workerSelector()
+                        .entrySet()
+                        .containsAll(next.workerSelector().entrySet())
                 || next.maxReplicas() < previous.maxReplicas()
                 || (next.critical() && !previous.critical());
     }

@@ -48,6 +48,7 @@ final class CandidateScorer {
     Candidate evaluateWorker(Occupancy occupancy, boolean mayLoad, double suppliedSlots) {
         if (!occupancy.getWorker().isSchedulable()
                 || !eligible.test(occupancy.getWorker())
+                || !occupancy.getWorker().isSelectedBy(model)
                 || !occupancy.getWorker().allowsRuntime(request.version())) {
             return null;
         }

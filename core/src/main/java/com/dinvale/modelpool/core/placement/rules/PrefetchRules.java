@@ -119,7 +119,7 @@ public final class PrefetchRules {
         }
     }
 
-    /** Keeps one copy of {@code artifact} on any worker, also one that cannot run it. */
+    /** Keeps one copy of {@code artifact} on any worker that the model selects, also one that cannot run it. */
     private void planBackup(ModelState model, ApprovedArtifact artifact) {
         visitCount++;
         if (!getRetained(artifact).isEmpty()
@@ -132,7 +132,8 @@ public final class PrefetchRules {
                 .findFirst()
                 .ifPresentOrElse(
                         holder -> retainCopy(holder, artifact),
-                        () -> addCopies(model, artifact, 1, WorkerState::isSchedulable));
+                        () -> addCopies(
+                                model, artifact, 1, worker -> worker.isSchedulable() && worker.isSelectedBy(model)));
     }
 
     private void planGoal(Goal goal) {
@@ -178,7 +179,7 @@ public final class PrefetchRules {
 
     /** Returns whether the model could have a replica on {@code worker} beside the pinned ones. */
     private boolean canHost(WorkerState worker, ModelState model) {
-        if (!worker.isSchedulable()) {
+        if (!worker.isSchedulable() || !worker.isSelectedBy(model)) {
             return false;
         }
         Occupancy occupancy = state.getOccupancy(worker);

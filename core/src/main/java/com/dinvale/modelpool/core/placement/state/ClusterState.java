@@ -151,11 +151,12 @@ public final class ClusterState {
                 .findReplica(other -> other != replica && other.getModel() == replica.getModel() && other.isPinned());
     }
 
-    /** Returns whether the replica must move: it retires, or its worker is impaired, is draining or has no slot for it. */
+    /** Returns whether the replica must move: it retires, or its worker is impaired, is draining, is not selected or has no slot for it. */
     public boolean mustMigrate(Replica replica) {
         return replica.isRetiring()
                 || replica.getWorker().isImpaired()
                 || replica.getWorker().isDraining()
+                || !replica.getWorker().isSelectedBy(replica.getModel())
                 || (replica.getExclusiveSlots() == 0
                         && getOccupancy(replica.getWorker()).getSharedSlots() <= 0
                         && findPinnedSibling(replica) == null);

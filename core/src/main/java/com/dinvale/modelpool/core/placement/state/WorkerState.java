@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.placement.state;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.MILLISECOND;
 
+import com.dinvale.modelpool.api.pool.WorkerLabels;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
@@ -152,6 +153,11 @@ public final class WorkerState {
     /** Returns whether the worker's operator allows the runtime of {@code version}. */
     public boolean allowsRuntime(ReplicaVersion version) {
         return spec.getAllowsProcessRuntime() || !version.getRuntime().equals("process");
+    }
+
+    /** Returns whether the worker has the labels that the {@code worker_selector} of {@code model} requires. */
+    public boolean isSelectedBy(ModelState model) {
+        return WorkerLabels.matchesSelector(spec, model.getPolicy().getWorkerSelectorMap());
     }
 
     /** The keys are the names of models, and the times are on the real clock. */

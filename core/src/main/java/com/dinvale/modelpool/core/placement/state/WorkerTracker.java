@@ -192,10 +192,10 @@ public final class WorkerTracker {
         impairments.updateImpairments();
         if (capacityAdded) {
             capacityAdded = false;
-            for (ModelState model : state.getModels()) {
+            for (ModelState model : state.getActiveModels()) {
                 if (model.getPendingCause(Purpose.RESERVE) != PendingCause.NONE) {
                     // So that it is planned before a rollout takes the capacity.
-                    model.markChanged(state.getNanos());
+                    state.markChanged(model);
                 }
                 model.retrySearches();
             }
@@ -259,7 +259,7 @@ public final class WorkerTracker {
         }
         ModelState model = replica.getModel();
         model.recordFailure(replica.getVersion(), failure, event);
-        model.markChanged(nowNanos);
+        state.markChanged(model);
         // A replica that was ready is loaded again at once the first time.
         worker.getBackoffs().recordFailure(model.getName(), replica.isReady() ? 1 : 0, nowNanos);
         boolean local = failure.getKind() == ReplicaFailure.Kind.REJECTED;
@@ -312,11 +312,7 @@ public final class WorkerTracker {
 
     private Replica applyStatus(Occupancy occupancy, ModelState model, ReplicaStatus status) {
         WorkerState worker = occupancy.getWorker();
-        ReplicaVersion version = ReplicaVersion.newBuilder()
-                .setDigest(status.getDigest())
-                .setRuntime(status.getRuntime().isEmpty() ? model.getPolicy().getRuntime() : status.getRuntime())
-                .setMemoryBytes(status.getMemoryBytes())
-                .build();
+        ReplicaVersion version = RolloutRecords.getVersion(status);
         Replica replica = occupancy.findByVersion(status.getModel(), version);
         boolean known = replica != null && replica.getVersion().equals(version);
         if (replica == null || !known) {
