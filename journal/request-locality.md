@@ -41,7 +41,11 @@ gateways queue deeper and so displace the others. What still crosses is probably
 backlog report expires; their number grows with the gateways. Pausing all spillover after a busy reply was not tried,
 because one overloaded zone would then hide an idle one.
 
-On real processes, the nine workers of the first paragraph had 2% of 885 requests cross.
+On real processes, the nine workers of the first paragraph had 2% of 885 requests cross. With month-end's kinds of
+model on six workers of 8 slots, each with a replica on every worker and about 60% of the slots busy, 2.4% of the bytes from
+gateways to workers crossed. Tiny pools have little locality: `month-end-zones` at scale 0.03, with a shortened timeline on 4
+saturated CPUs, had 51%, and `ledger-scale` on three workers 67%. There a zone has one or two receipt slots, some models
+have no replica in it, and the invoices exceed the capacity; which of these weighs most was not measured.
 
 ## Callers
 
