@@ -61,6 +61,7 @@ final class DispatchWarmUp implements ReplicaExecutor<ByteBuf> {
                             .setModel(NAME)
                             .setDigest(NAME)
                             .setDeadlineNanos(Long.MAX_VALUE)
+                            .setStopNanos(Long.MAX_VALUE)
                             .setMode(attemptId % 4 < 2 ? DispatchMode.START_ANY : DispatchMode.QUEUE));
             session.onMessage(GatewayMessage.parseFrom(message.build().toByteArray()), Unpooled.EMPTY_BUFFER);
             if (attemptId % 4 == 3) {

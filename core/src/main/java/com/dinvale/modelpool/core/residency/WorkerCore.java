@@ -23,7 +23,7 @@ import java.util.TreeMap;
 /** A whole worker without I/O: its policy, replicas, slots and dispatch endpoint. */
 public final class WorkerCore<P> {
     private static final int MAX_UNREPORTED_FAILURES = 256;
-    private static final long SERVICE_REFRESH_NANOS = 2_000_000_000;
+    private static final long MEASUREMENT_PERIOD_NANOS = 1_000_000_000;
 
     /** The worker's link to the leader. */
     public interface LeaderOutput {
@@ -49,6 +49,7 @@ public final class WorkerCore<P> {
     private PolicySnapshot policy = PolicySnapshot.NONE;
     private WorkerReport lastReport = WorkerReport.getDefaultInstance();
     private boolean hasLeader;
+    private boolean shortOfCpu;
     private long assignmentRevision;
     private long assignmentTerm;
     private long assignmentSequence;
@@ -87,8 +88,10 @@ public final class WorkerCore<P> {
             }
         });
         publishTable();
-        scheduler.scheduleRepeating(SERVICE_REFRESH_NANOS, () -> {
-            if (residency.refreshServiceTimes()) {
+        scheduler.scheduleRepeating(MEASUREMENT_PERIOD_NANOS, () -> {
+            boolean wasShortOfCpu = shortOfCpu;
+            shortOfCpu = endpoint.getCpuPressure().takeShortage();
+            if (residency.refreshServiceTimes() || shortOfCpu != wasShortOfCpu) {
                 publishChanges();
             }
         });
@@ -212,6 +215,7 @@ public final class WorkerCore<P> {
                 .setAssignmentTerm(assignmentTerm)
                 .setAssignmentSequence(assignmentSequence)
                 .addAllReplicas(listReplicas())
+                .setShortOfCpu(shortOfCpu)
                 .setTerminating(residency.isTerminating())
                 .build();
     }

@@ -321,6 +321,7 @@ final class Attempt<P> {
         } else if (refused.getCause() == Refused.Cause.EXPIRED) {
             recordTimeout();
         }
+        recordPressure(refused.getCpuPressure(), nowNanos);
         if (trial && refused.getRunNanos() > 0) {
             call.queue.admission.recordTrialTimeout(nowNanos);
         }
@@ -339,6 +340,13 @@ final class Attempt<P> {
         call.onAttemptRefused(this, refused.getCause());
     }
 
+    private void recordPressure(double pressure, long nowNanos) {
+        call.queue.admission.recordPressure(pressure, nowNanos);
+        if (call.queue.admission.isCpuLimited()) {
+            route.statistics.recordCpuLimit();
+        }
+    }
+
     /** A missed deadline is the version's fault unless the attempt mostly waited for a slot, or its worker stood still. */
     private boolean hasTimedOut(Refused refused, long nowNanos) {
         return (refused.getCause() == Refused.Cause.EXPIRED || nowNanos - stopNanos >= 0)
@@ -351,6 +359,14 @@ final class Attempt<P> {
 
     private void onCompleted(Completed completed, P outputs, long nowNanos) {
         setUnconfirmed(unconfirmed && completed.getCrashed());
+        model.cpuWait.addSample((double) completed.getCpuWaitNanos());
+        long transitNanos = Math.max(0, nowNanos - sentNanos - completed.getQueueNanos() - completed.getServiceNanos());
+        // A worker cannot see how long a message has waited for its event loop. The limit keeps a slow network out.
+        long unseenWaitNanos = Math.min(transitNanos, 2 * completed.getCpuWaitNanos());
+        recordPressure(
+                completed.getCpuPressure()
+                        + (double) unseenWaitNanos / (double) model.getPolicy().getDeadlineNanos(),
+                nowNanos);
         endAttempt(new SlotReport(false, completed.getBacklog(), completed.getFreeInNanos()), nowNanos);
         if (completed.getStatus() == Completed.Status.OK) {
             long serviceNanos = completed.getServiceNanos();
@@ -364,15 +380,16 @@ final class Attempt<P> {
             }
             if (measured && (!unproven || route.replicas.isServing(replica))) {
                 model.serviceTime.addSample(Math.min(serviceNanos, sampleLimitNanos));
-                route.statistics.recordServiceTime(serviceNanos);
+                long costNanos = serviceNanos - completed.getCpuWaitNanos();
+                model.cost.addSample(Math.min(costNanos, sampleLimitNanos));
+                route.statistics.recordServiceTime(costNanos);
                 model.preemptedTime.addSample(completed.getPreemptedNanos());
                 model.responseTime.addSample(nowNanos - sentNanos);
             }
             if (detached && nowNanos - stopNanos < 0) {
                 route.statistics.recordUnusedResult(replica.version);
             }
-            model.gateway.roundTrip.addSample(
-                    Math.max(0, nowNanos - sentNanos - completed.getQueueNanos() - serviceNanos));
+            model.gateway.roundTrip.addSample(transitNanos);
             call.queue.admission.recordMeasurement(trial && measured, nowNanos);
         }
         if (completed.getStatus() == Completed.Status.OK || completed.getStatus() == Completed.Status.INVALID_INPUT) {

@@ -96,7 +96,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             return;
         }
         long nowNanos = scheduler.getNanos();
-        Target target = queue.isBackedUp() ? null : route.replicas.selectTarget(criteria, nowNanos);
+        Target target = queue.isBackedUp() ? null : queue.selectTarget(criteria, nowNanos);
         Failure refusal = queue.admission.checkCapacity(criteria, target, getRemainingNanos(nowNanos), nowNanos);
         if (refusal != null) {
             failCall(refusal);
@@ -379,7 +379,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
 
     private void dispatchCall() {
         long nowNanos = scheduler.getNanos();
-        Target target = route.replicas.selectTarget(criteria, nowNanos);
+        Target target = queue.selectTarget(criteria, nowNanos);
         if (target != null && route.replicas.isShallow(target)) {
             sendAttempt(target, nowNanos);
         } else {

@@ -7,12 +7,14 @@ import com.dinvale.modelpool.core.routing.admission.CapacityAdmission;
 import com.dinvale.modelpool.core.routing.admission.LoadTracker;
 import com.dinvale.modelpool.core.routing.admission.Occupancy;
 import com.dinvale.modelpool.core.routing.admission.Refusals;
+import com.dinvale.modelpool.core.routing.selection.ReplicaCriteria;
 import com.dinvale.modelpool.core.routing.selection.ReplicaSelector;
 import com.dinvale.modelpool.core.routing.selection.Target;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The admission and the waiting calls of a model's serving versions, or of one digest that requests name. */
 final class CallQueue<P> {
@@ -68,6 +70,12 @@ final class CallQueue<P> {
         }
     }
 
+    /** Returns null if the call must wait, for a replica or because the workers' CPUs allow no further attempt. */
+    @Nullable
+    Target selectTarget(ReplicaCriteria criteria, long nowNanos) {
+        return admission.allowsAttempt(nowNanos) ? replicas.selectTarget(criteria, nowNanos) : null;
+    }
+
     /** Dispatches waiting calls, oldest first, but only into shallow queues: more replicas may be about to load. */
     void dispatchWaitingCalls() {
         if (waitingCalls.isEmpty() || !replicas.hasReplica(digest)) {
@@ -77,6 +85,10 @@ final class CallQueue<P> {
         int skippedCount = 0;
         lacksCapacity = false;
         for (var iterator = waitingCalls.iterator(); iterator.hasNext() && skippedCount < THRESHOLDS.minPoolCount(); ) {
+            if (!admission.allowsAttempt(nowNanos)) {
+                lacksCapacity = true;
+                break;
+            }
             Call<P> call = iterator.next();
             Target target = replicas.selectTarget(call.criteria, nowNanos);
             if (target == null) {

@@ -230,6 +230,10 @@ public final class ModelStatistics {
         attemptCounts[event.ordinal()]++;
     }
 
+    void recordCpuLimit() {
+        markActive().setCpuLimited(true);
+    }
+
     void recordEjection() {
         ejectionCount++;
     }
@@ -267,7 +271,7 @@ public final class ModelStatistics {
         }
         return taken.setModel(model.name)
                 .setWaitingCount(model.getWaitingCount())
-                .setServiceNanos(model.serviceTime.getMeanNanos());
+                .setServiceNanos(model.cost.getMeanNanos());
     }
 
     private Totals getTotals(String digest) {

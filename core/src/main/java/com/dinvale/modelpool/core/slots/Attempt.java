@@ -22,12 +22,12 @@ abstract class Attempt<P> {
     /** Whether the attempt has been refused after it was accepted. */
     boolean stopped;
 
-    Attempt(Dispatch dispatch, P input, int inputBytes, long arrivalNanos, long stopNanos) {
+    Attempt(Dispatch dispatch, P input, int inputBytes, long arrivalNanos) {
         this.dispatch = dispatch;
         this.input = input;
         this.inputBytes = inputBytes;
         this.arrivalNanos = arrivalNanos;
-        this.stopNanos = stopNanos;
+        stopNanos = dispatch.getStopNanos();
     }
 
     boolean isRunning() {

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.api.proto.ProbeReply;
@@ -39,6 +40,7 @@ public final class DispatchEndpoint<P> {
     private final List<Session> sessions = new ArrayList<>();
     private final Map<Refused.Cause, AtomicLong> refusalCounts = createCounters(Refused.Cause.class);
     private final Map<Completed.Status, AtomicLong> completionCounts = createCounters(Completed.Status.class);
+    private final CpuPressure cpuPressure = new CpuPressure();
     private ReplicaTable table = ReplicaTable.getDefaultInstance();
     private long totalServiceNanos;
     private long totalQueueNanos;
@@ -86,6 +88,10 @@ public final class DispatchEndpoint<P> {
         return totalQueueNanos;
     }
 
+    public CpuPressure getCpuPressure() {
+        return cpuPressure;
+    }
+
     public int getSessionCount() {
         return sessions.size();
     }
@@ -129,17 +135,6 @@ public final class DispatchEndpoint<P> {
         sessions.add(session);
         session.sendTable();
         return session;
-    }
-
-    /** A gateway of release 0.2.1 sends no stop time. */
-    private long getStopNanos(Dispatch dispatch) {
-        if (dispatch.getStopNanos() != 0) {
-            return dispatch.getStopNanos();
-        }
-        long nowNanos = scheduler.getNanos();
-        long timeoutNanos = Objects.requireNonNull(policy.get().findModel(dispatch.getModel()))
-                .getDeadlineNanos();
-        return nowNanos + Math.max(timeoutNanos, dispatch.getDeadlineNanos() - nowNanos);
     }
 
     private boolean isApproved(Dispatch dispatch) {
@@ -270,7 +265,7 @@ public final class DispatchEndpoint<P> {
             final SlotReplica<P> replica;
 
             SessionAttempt(Dispatch dispatch, SlotReplica<P> replica, P input) {
-                super(dispatch, input, payloads.getByteCount(input), scheduler.getNanos(), getStopNanos(dispatch));
+                super(dispatch, input, payloads.getByteCount(input), scheduler.getNanos());
                 this.replica = replica;
             }
 
@@ -302,6 +297,7 @@ public final class DispatchEndpoint<P> {
                         Refused.newBuilder()
                                 .setCause(cause)
                                 .setFreeInNanos(freeInNanos)
+                                .setCpuPressure(cpuPressure.getPressure(replica.priority, scheduler.getNanos()))
                                 .setForeignWaitingCount(replica.gatewayQueues.countForeignRequests(
                                         getGatewayKey(), scheduler.getNanos()))
                                 .setBacklog(slots.getEstimator().countBacklog(replica))
@@ -310,6 +306,11 @@ public final class DispatchEndpoint<P> {
 
             @Override
             void complete(RequestOutcome<P> outcome, ExecutionTime time) {
+                ModelPolicy model = policy.get().findModel(dispatch.getModel());
+                // A stopped attempt counts too: in the worst shortage, no other kind is left.
+                if (model != null && !time.equals(ExecutionTime.NONE)) {
+                    cpuPressure.recordRequest(replica.priority, model.getDeadlineNanos(), time, scheduler.getNanos());
+                }
                 sendCompleted(
                         Completed.newBuilder()
                                 .setStatus(outcome.status())
@@ -355,6 +356,7 @@ public final class DispatchEndpoint<P> {
                                         .setServiceNanos(serviceNanos)
                                         .setQueueNanos(queueNanos)
                                         .setPreemptedNanos(preemptedNanos)
+                                        .setCpuPressure(cpuPressure.getPressure(replica.priority, scheduler.getNanos()))
                                         .setCpuNanos(getProgressNanos())
                                         .setBacklog(slots.getEstimator().countBacklog(replica))
                                         .setFreeInNanos(slots.getEstimator().estimateWaitNanos(replica, true))),

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.slots;
 
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.Priority;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * SlotUsage.Claim}, then by priority, then by their recent slot time.
  */
 final class SlotOrder<P> {
-    private static final int PRIORITY_COUNT = 3;
+    static final int PRIORITY_COUNT = 3;
 
     private final Scheduler scheduler;
     private final SlotLimits limits;
@@ -44,7 +45,11 @@ final class SlotOrder<P> {
     }
 
     private static int getPriorityRank(SlotReplica<?> replica) {
-        return switch (replica.priority) {
+        return getPriorityRank(replica.priority);
+    }
+
+    static int getPriorityRank(Priority priority) {
+        return switch (priority) {
             case CRITICAL -> 0;
             case BULK -> 2;
             default -> 1;

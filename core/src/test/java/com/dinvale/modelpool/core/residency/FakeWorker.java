@@ -199,10 +199,10 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     }
 
     long sendDispatch(String model, DispatchMode mode, long timeoutNanos) {
-        return sendDispatch(model, mode, timeoutNanos, 0);
+        return sendDispatch(model, mode, timeoutNanos, timeoutNanos);
     }
 
-    /** {@code timeoutNanos} limits the start, and {@code stopTimeoutNanos} the end unless it is 0. */
+    /** {@code timeoutNanos} limits the start, and {@code stopTimeoutNanos} the end. */
     long sendDispatch(String model, DispatchMode mode, long timeoutNanos, long stopTimeoutNanos) {
         long attemptId = ++lastAttemptId;
         unreleasedPayloads.add(attemptId);
@@ -215,7 +215,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
                                 .setDigest(DIGEST)
                                 .setMode(mode)
                                 .setDeadlineNanos(clock.getNanos() + timeoutNanos)
-                                .setStopNanos(stopTimeoutNanos == 0 ? 0 : clock.getNanos() + stopTimeoutNanos))
+                                .setStopNanos(clock.getNanos() + stopTimeoutNanos))
                         .build(),
                 attemptId);
         return attemptId;

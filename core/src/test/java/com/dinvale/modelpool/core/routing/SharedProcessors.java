@@ -4,26 +4,35 @@ import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.core.slots.ExecutionTime;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor.Execution;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** The processors of one host, which the running executions of its workers share equally. */
+/** The processors of one host, which its runnable threads share by their weights. A thread gets at most one. */
 final class SharedProcessors {
-    private static final long TICK_NANOS = 500_000;
+    /** The kernel's weight of a critical model or an event loop, over that of another model. */
+    static final double CRITICAL_WEIGHT = 28;
 
     double processorCount;
 
+    private final long tickNanos;
     private final Set<Task> runningTasks = new LinkedHashSet<>();
 
     SharedProcessors(Scheduler clock, double processorCount) {
-        this.processorCount = processorCount;
-        clock.scheduleRepeating(TICK_NANOS, this::runTasks);
+        this(clock, processorCount, 500_000);
     }
 
-    Execution startExecution(long requiredNanos, Consumer<ExecutionTime> onEnd) {
-        Task task = new Task(requiredNanos, onEnd);
+    SharedProcessors(Scheduler clock, double processorCount, long tickNanos) {
+        this.processorCount = processorCount;
+        this.tickNanos = tickNanos;
+        clock.scheduleRepeating(tickNanos, this::runTasks);
+    }
+
+    /** The execution first blocks for {@code blockedNanos}, and then needs {@code cpuNanos}. */
+    Execution startExecution(double weight, long blockedNanos, long cpuNanos, Consumer<ExecutionTime> onEnd) {
+        Task task = new Task(weight, blockedNanos, cpuNanos, onEnd);
         runningTasks.add(task);
         return task;
     }
@@ -34,27 +43,47 @@ final class SharedProcessors {
     }
 
     private void runTasks() {
-        long sliceNanos = (long) (TICK_NANOS / Math.max(1, getLoad()));
-        for (Task task : List.copyOf(runningTasks)) {
+        List<Task> runnable = runningTasks.stream()
+                .filter(task -> !task.isBlocked())
+                .sorted(Comparator.comparingDouble(task -> -task.weight))
+                .toList();
+        runningTasks.forEach(task -> task.blockedNanos += task.isBlocked() ? tickNanos : 0);
+        double remainingWeight =
+                runnable.stream().mapToDouble(task -> task.weight).sum();
+        double remainingCount = processorCount;
+        for (Task task : runnable) {
+            double share = Math.min(1, remainingCount * task.weight / remainingWeight);
+            remainingCount -= share;
+            remainingWeight -= task.weight;
+            long sliceNanos = (long) (share * tickNanos);
             task.cpuNanos += sliceNanos;
-            task.cpuWaitNanos += TICK_NANOS - sliceNanos;
-            if (task.cpuNanos >= task.requiredNanos && runningTasks.remove(task)) {
+            task.cpuWaitNanos += tickNanos - sliceNanos;
+            if (task.cpuNanos >= task.requiredCpuNanos && runningTasks.remove(task)) {
                 task.ended = true;
-                task.onEnd.accept(new ExecutionTime(task.cpuNanos, 0, task.cpuWaitNanos));
+                task.onEnd.accept(new ExecutionTime(task.cpuNanos, task.blockedNanos, task.cpuWaitNanos));
             }
         }
     }
 
     private final class Task implements Execution {
+        final double weight;
         final Consumer<ExecutionTime> onEnd;
-        long requiredNanos;
+        long requiredBlockedNanos;
+        long requiredCpuNanos;
+        long blockedNanos;
         long cpuNanos;
         long cpuWaitNanos;
         boolean ended;
 
-        Task(long requiredNanos, Consumer<ExecutionTime> onEnd) {
-            this.requiredNanos = requiredNanos;
+        Task(double weight, long requiredBlockedNanos, long requiredCpuNanos, Consumer<ExecutionTime> onEnd) {
+            this.weight = weight;
+            this.requiredBlockedNanos = requiredBlockedNanos;
+            this.requiredCpuNanos = requiredCpuNanos;
             this.onEnd = onEnd;
+        }
+
+        boolean isBlocked() {
+            return blockedNanos < requiredBlockedNanos;
         }
 
         @Override
@@ -71,13 +100,14 @@ final class SharedProcessors {
 
         @Override
         public void cancel() {
-            requiredNanos = 0;
+            requiredBlockedNanos = 0;
+            requiredCpuNanos = 0;
             resume(new BitSet());
         }
 
         @Override
         public long getProgressNanos() {
-            return cpuNanos;
+            return blockedNanos + cpuNanos;
         }
     }
 }

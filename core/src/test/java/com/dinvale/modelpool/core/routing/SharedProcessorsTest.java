@@ -27,6 +27,7 @@ class SharedProcessorsTest {
         for (int index = 0; index < workerCount; index++) {
             pool.addWorker(2).addReplica("model", 1, 0, () -> 30 * MILLISECOND).processors = processors;
         }
+        pool.setReserveSlots("model", pool.workers.size());
         pool.clock.advanceBy(MILLISECOND);
         return processors;
     }
@@ -114,20 +115,30 @@ class SharedProcessorsTest {
     }
 
     @Test
+    void processorsThatAreTooFewForACriticalModelStillProduceResults() {
+        SharedProcessors processors = addHost(20, 8);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 120, 1, 0, 1);
+        pool.clock.advanceBy(5 * SECOND);
+        processors.processorCount = 3;
+        pool.clock.advanceBy(11 * SECOND);
+
+        assertThat(traffic.getGoodput(5, 15)).isGreaterThan(0.85 * 3 / 0.03);
+    }
+
+    @Test
     void inputsThatBlockWithoutComputingDoNotLimitOtherRequests() {
-        SharedProcessors processors = addHost(20, 40);
+        addHost(20, 40);
         VirtualTraffic traffic = new VirtualTraffic(pool, "model", 100, 1, 0);
         pool.clock.advanceBy(2 * SECOND);
         traffic.rate = 0;
         pool.clock.advanceBy(SECOND);
-        // A gateway cannot tell this from inputs on which the model waits for a lock or a socket.
-        processors.processorCount = 0.1;
+        pool.workers.forEach(worker -> worker.processes.getFirst().hangs = true);
         for (int count = 0; count < 30; count++) {
             pool.sendRequest(0, "model");
             pool.clock.advanceBy(10 * MILLISECOND);
         }
         pool.clock.advanceBy(200 * MILLISECOND);
-        processors.processorCount = 40;
+        pool.workers.forEach(worker -> worker.processes.getFirst().hangs = false);
         List<VirtualPool.Request> batch = IntStream.range(0, 20)
                 .mapToObj(_ -> pool.sendRequest(0, "model"))
                 .toList();

@@ -26,11 +26,13 @@ import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.core.slots.SlotReplica;
 import com.dinvale.modelpool.core.slots.SlotScheduler;
 import com.dinvale.modelpool.core.slots.TimedExecution;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -83,6 +85,15 @@ final class VirtualPool {
                 .setFallback("manual-review")
                 .setQuotaRate(100)
                 .setDeadlineNanos(deadlineMillis * MILLISECOND)));
+    }
+
+    void setReserveSlots(String name, double slots) {
+        changePolicy(next -> {
+            next.getModelsBuilderList().stream()
+                    .filter(model -> model.getName().equals(name))
+                    .forEach(model -> model.setReserveSlots(slots));
+            return next;
+        });
     }
 
     Worker addWorker(int slotCount) {
@@ -307,6 +318,10 @@ final class VirtualPool {
         private boolean paused;
 
         void runTask(Runnable task) {
+            runUnlessPaused(task);
+        }
+
+        final void runUnlessPaused(Runnable task) {
             if (paused) {
                 heldTasks.add(task);
             } else {
@@ -318,7 +333,7 @@ final class VirtualPool {
             paused = value;
             List<Runnable> tasks = List.copyOf(heldTasks);
             heldTasks.clear();
-            tasks.forEach(this::runTask);
+            tasks.forEach(this::runUnlessPaused);
         }
     }
 
@@ -332,6 +347,12 @@ final class VirtualPool {
         /** The worker's policy; null while it follows the pool's. */
         @Nullable
         PolicySnapshot stalePolicy;
+
+        /** Null if the event loop takes no time. */
+        private @Nullable SharedProcessors loopProcessors;
+
+        private long messageNanos;
+        private final Queue<Runnable> loopTasks = new ArrayDeque<>();
 
         Worker(String id, int slotCount) {
             slots = new SlotScheduler<>(clock, slotCount);
@@ -380,6 +401,31 @@ final class VirtualPool {
             return process;
         }
 
+        /** Makes the event loop need {@code nanos} on {@code processors} for each message that it receives. */
+        void chargeMessages(SharedProcessors processors, long nanos) {
+            loopProcessors = processors;
+            messageNanos = nanos;
+        }
+
+        @Override
+        void runTask(Runnable task) {
+            if (loopProcessors == null) {
+                runUnlessPaused(task);
+            } else if (loopTasks.add(task) && loopTasks.size() == 1) {
+                startLoopTask(loopProcessors);
+            }
+        }
+
+        private void startLoopTask(SharedProcessors processors) {
+            processors.startExecution(SharedProcessors.CRITICAL_WEIGHT, 0, messageNanos, _ -> {
+                runUnlessPaused(loopTasks.element());
+                loopTasks.remove();
+                if (!loopTasks.isEmpty()) {
+                    startLoopTask(processors);
+                }
+            });
+        }
+
         void startLoad(String model) {
             table.addReplicas(
                     ReplicaStatus.newBuilder().setModel(model).setDigest(DIGEST).setState(ReplicaState.LOADING));
@@ -423,6 +469,14 @@ final class VirtualPool {
         @Nullable
         SharedProcessors processors;
 
+        /** On {@link #processors}: its thread's weight, and the CPU time beyond which a request blocks instead. */
+        double weight = 1;
+
+        long maxCpuNanos = Long.MAX_VALUE;
+
+        /** On {@link #processors}: whether new requests block without progress until they are cancelled. */
+        boolean hangs;
+
         private final List<Request> heldInputs = new ArrayList<>();
         private Consumer<ReplicaCrash.Builder> restart = _ -> {};
         private BitSet exclusiveSlots = new BitSet();
@@ -458,17 +512,23 @@ final class VirtualPool {
             Consumer<ExecutionTime> onEnd = time -> {
                 if (!input.crashes) {
                     heldInputs.remove(input);
+                    long endNanos = clock.getNanos();
                     sendReply(() -> completion.complete(
                             List.of(
                                     succeeds
                                             ? RequestOutcome.ofResult(input)
                                             : RequestOutcome.ofError(outcome, "injected")),
-                            time));
+                            addReplyDelay(time, clock.getNanos() - endNanos)));
                 }
             };
             Execution timed = processors == null
                     ? new TimedExecution(clock, slotIndexes, requiredNanos, onEnd)
-                    : processors.startExecution(requiredNanos, onEnd);
+                    : processors.startExecution(
+                            weight,
+                            hangs ? Long.MAX_VALUE : Math.max(0, requiredNanos - maxCpuNanos),
+                            Math.min(requiredNanos, maxCpuNanos),
+                            onEnd);
+            boolean hanging = hangs;
             return new Execution() {
                 @Override
                 public void suspend() {
@@ -487,7 +547,7 @@ final class VirtualPool {
 
                 @Override
                 public long getProgressNanos() {
-                    return (long) (cpuShare * timed.getProgressNanos());
+                    return hanging ? 0 : (long) (cpuShare * timed.getProgressNanos());
                 }
             };
         }
@@ -500,6 +560,15 @@ final class VirtualPool {
         @Override
         public void probe(Runnable onReply) {
             clock.schedule(probeNanos, () -> sendReply(onReply));
+        }
+
+        /** As on a real worker, what exceeds the usual hand-over is a wait for a CPU. */
+        private static ExecutionTime addReplyDelay(ExecutionTime time, long delayNanos) {
+            long handOverNanos = Math.min(delayNanos + time.cpuWaitNanos(), 500_000);
+            return new ExecutionTime(
+                    time.cpuNanos(),
+                    time.blockedNanos() + handOverNanos,
+                    time.cpuWaitNanos() + delayNanos - handOverNanos);
         }
 
         private void sendReply(Runnable reply) {
@@ -542,17 +611,19 @@ final class VirtualPool {
             WorkerConnection<Request> opened = gateway.router.connectWorker(worker.table.getWorkerId(), this);
             connection = opened;
             Request empty = new Request("", "", 0);
-            session = worker.endpoint.openSession((message, payload) -> worker.runTask(() -> toGateway.send(() -> {
-                countMessage(message.getBodyCase());
-                lastFreeInNanos = message.hasRefused() ? message.getRefused().getFreeInNanos() : lastFreeInNanos;
-                Runnable delivery = () ->
-                        gateway.runTask(() -> opened.onMessage(addStall(message), payload != null ? payload : empty));
-                if (payload != null && resultTransitNanos > 0) {
-                    clock.schedule(resultTransitNanos, delivery);
-                } else {
-                    delivery.run();
-                }
-            })));
+            session = worker.endpoint.openSession((message, payload) ->
+                    worker.runUnlessPaused(() -> toGateway.send(() -> {
+                        countMessage(message.getBodyCase());
+                        lastFreeInNanos =
+                                message.hasRefused() ? message.getRefused().getFreeInNanos() : lastFreeInNanos;
+                        Runnable delivery = () -> gateway.runTask(
+                                () -> opened.onMessage(addStall(message), payload != null ? payload : empty));
+                        if (payload != null && resultTransitNanos > 0) {
+                            clock.schedule(resultTransitNanos, delivery);
+                        } else {
+                            delivery.run();
+                        }
+                    })));
         }
 
         @Override

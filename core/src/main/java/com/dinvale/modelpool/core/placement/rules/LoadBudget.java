@@ -75,13 +75,14 @@ public final class LoadBudget {
         return fullMachineCount > 0 && fullMachineCount >= state.getRound().machineCount();
     }
 
-    /** Standby replicas and prefetches also wait until the worker's link is free of other loads. */
+    /** Standby replicas and prefetches also wait until the worker's link is free of other loads, and it has CPU time to spare. */
     public boolean allowsLoad(Occupancy occupancy) {
         WorkerState worker = occupancy.getWorker();
         return countsByMachine.getOrDefault(worker.getMachineId(), 0) < getLimit(worker)
                 && !loadingMachineIds.contains(worker.getMachineId())
                 && (rank.compareTo(Rank.NORMAL) >= 0
-                        || !(chargedWorkers.contains(worker)
+                        || !(worker.isShortOfCpu()
+                                || chargedWorkers.contains(worker)
                                 || occupancy.hasReplica(replica -> replica.getState() == ReplicaState.FETCHING)));
     }
 

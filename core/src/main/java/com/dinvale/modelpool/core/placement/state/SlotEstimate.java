@@ -91,7 +91,9 @@ public final class SlotEstimate {
     void recordDemand(ModelDemand demand, long nowNanos) {
         serviceTimes.addSamples(demand.getServiceMicrosList());
         offeredCount += demand.getOfferedCount();
-        shortfallCount += (long) demand.getCapacityRefusalCount() + demand.getFallbackCount();
+        // No replica makes up for a lack of CPU time.
+        shortfallCount +=
+                demand.getCpuLimited() ? 0 : (long) demand.getCapacityRefusalCount() + demand.getFallbackCount();
         if (demand.getServiceNanos() > 0) {
             double seconds = Math.min(1, (double) (nowNanos - serviceSampleNanos) / SECOND);
             long differenceNanos =

@@ -79,6 +79,11 @@ public final class WorkerState {
         return lastReport;
     }
 
+    /** Returns whether most of the worker's recent requests have waited for a CPU. */
+    public boolean isShortOfCpu() {
+        return lastReport != null && lastReport.getShortOfCpu();
+    }
+
     public long getPolicyRevision() {
         return policyRevision;
     }

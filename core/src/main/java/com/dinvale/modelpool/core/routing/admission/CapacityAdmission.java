@@ -33,6 +33,7 @@ public final class CapacityAdmission {
     private final ArrivalDispersion arrivals = new ArrivalDispersion();
 
     private final TrialBudget trials;
+    private final ConcurrencyLimit concurrency;
     private boolean backedUp;
     private long backedUpSinceNanos;
 
@@ -69,6 +70,7 @@ public final class CapacityAdmission {
         this.occupancy = occupancy;
         this.refusals = refusals;
         trials = new TrialBudget(model);
+        concurrency = new ConcurrencyLimit(model);
         measuredNanos = model.gateway.scheduler.getNanos() - THRESHOLDS.recheckNanos();
         claimedNanos = measuredNanos;
         congestedNanos = measuredNanos;
@@ -100,16 +102,34 @@ public final class CapacityAdmission {
             return target != null && target.queuePosition() <= 1 ? null : refusals.createQuotaRefusal(executionNanos);
         }
         boolean shallow = replicas.isShallow(target);
-        long waitNanos = target != null ? target.waitNanos() : estimateGatewayWaitNanos(nowNanos);
+        long waitNanos = target != null
+                ? target.waitNanos()
+                : Math.max(
+                        estimateGatewayWaitNanos(nowNanos), concurrency.estimateWaitNanos(waitingCount.getAsInt() + 1));
         congestedNanos = waitNanos > executionNanos ? nowNanos : congestedNanos;
         updateOverload(shallow, nowNanos);
         if ((!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * THRESHOLDS.maxWaitShare()))
                 || (overloaded && !shallow)) {
             lastRefusalNanos = nowNanos;
-            return refuse("has " + replicas.countReplicas(queueDigest)
-                    + " ready replicas, all busy; the expected wait is " + formatMillis(waitNanos));
+            return refuse("has " + replicas.countReplicas(queueDigest) + " ready replicas, "
+                    + (isCpuLimited() ? "whose workers lack CPU time" : "all busy") + "; the expected wait is "
+                    + formatMillis(waitNanos));
         }
         return null;
+    }
+
+    /** Whether the workers' CPUs allow a further attempt. */
+    public boolean allowsAttempt(long nowNanos) {
+        return !isCpuLimited() || concurrency.allowsAttempt(replicas.countInFlight(queueDigest), nowNanos);
+    }
+
+    public boolean isCpuLimited() {
+        return concurrency.isActive();
+    }
+
+    /** Takes the CPU pressure from the reply to an attempt, before that attempt ends. */
+    public void recordPressure(double pressure, long nowNanos) {
+        concurrency.recordReply(pressure, replicas.countInFlight(queueDigest), nowNanos);
     }
 
     /** Whether a request since {@code sinceNanos} has had to expect a wait of more than one execution. */
@@ -157,6 +177,7 @@ public final class CapacityAdmission {
         measuredNanos = nowNanos;
         // At so few samples, a moving average that a stall has inflated would refuse requests for a minute.
         model.serviceTime.restartMean();
+        model.cost.restartMean();
         model.preemptedTime.restartMean();
         return true;
     }
@@ -200,6 +221,7 @@ public final class CapacityAdmission {
     /** Whether loads that fit the model's deadline are adding substantially to its replicas, or have just done so. */
     private boolean expectsCapacity(long nowNanos) {
         return !model.isCritical()
+                && !isCpuLimited()
                 && loads.isAddingCapacity(
                         replicas.countReplicas(queueDigest) / THRESHOLDS.scaleOutDivisor(),
                         model.getPolicy().getDeadlineNanos(),

@@ -16,6 +16,12 @@ public final class ModelContext {
     /** The time for which an attempt holds a slot. */
     public final DurationEstimator serviceTime = new DurationEstimator();
 
+    /** The service time without the wait for a CPU, which is what the model demands of the pool. */
+    public final DurationEstimator cost = new DurationEstimator();
+
+    /** The nanoseconds for which an attempt waits for a CPU. */
+    public final RecentMedian cpuWait = new RecentMedian();
+
     /** The time for which a started attempt is preempted. */
     public final DurationEstimator preemptedTime = new DurationEstimator();
 
@@ -114,14 +120,17 @@ public final class ModelContext {
         long timeoutNanos = gateway.getReplyTimeoutNanos();
         long limitNanos =
                 gateway.roundTrip.getMeanNanos() + policy.getDeadlineNanos() / THRESHOLDS.criticalReplyDivisor();
-        return isCritical()
-                ? Math.min(timeoutNanos, limitNanos + THRESHOLDS.timerSlackNanos())
-                : timeoutNanos + getDetectionNanos();
+        return (isCritical() ? Math.min(timeoutNanos, limitNanos + THRESHOLDS.timerSlackNanos()) : timeoutNanos)
+                + getDetectionNanos();
     }
 
-    /** Returns how much time an attempt may lose to its replica before it is hedged. */
+    /**
+     * Returns how much time an attempt may lose to its replica before it is hedged. For a critical model that is only what
+     * it might lose on any replica. Where most wait for a CPU, probes and hedges would lengthen the wait that causes them.
+     */
     public long getToleranceNanos() {
-        return isCritical() ? 0 : policy.getDeadlineNanos() / THRESHOLDS.toleranceDivisor();
+        long maxNanos = policy.getDeadlineNanos() / THRESHOLDS.toleranceDivisor();
+        return isCritical() ? Math.min(maxNanos, (long) (THRESHOLDS.cpuWaitFactor() * cpuWait.getMedian())) : maxNanos;
     }
 
     /**
