@@ -109,7 +109,7 @@ class CpuShortageTest {
 
         host.runShortage(processorCount);
 
-        assertThat(host.critical.getSuccessRatio(burn ? 0 : 4, 16)).isGreaterThanOrEqualTo(0.999);
+        assertThat(host.critical.getSuccessRatio(burn ? 0 : 5, 16)).isGreaterThanOrEqualTo(0.999);
         assertThat(host.listTraffic())
                 .map(traffic -> getDeadlineRatio(traffic, 4))
                 .allMatch(ratio -> ratio < 0.01);

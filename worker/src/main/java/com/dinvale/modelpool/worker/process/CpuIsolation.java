@@ -184,18 +184,26 @@ public final class CpuIsolation {
 
     private void bindThread(int threadId, BitSet slots) {
         if (bindsSlots) {
-            setAffinity(threadId, slots);
+            Linux.setAffinity(threadId, selectCpus(slots));
         }
     }
 
-    /** Without any slot, which also happens when all are exclusive, the thread may use every CPU. */
+    /** Called on the event loop. The thread stays within that loop's CPUs, which an operator may have changed since the start. */
     void setAffinity(int threadId, BitSet slots) {
+        BitSet allowedCpus = Linux.getAffinity();
+        BitSet cpus = selectCpus(slots);
+        cpus.and(allowedCpus);
+        Linux.setAffinity(threadId, cpus.isEmpty() ? allowedCpus : cpus);
+    }
+
+    /** Without any slot, which also happens when all are exclusive, a thread may use every CPU. */
+    private BitSet selectCpus(BitSet slots) {
         BitSet cpus = new BitSet();
         if (slots.isEmpty()) {
             units.forEach(cpus::or);
         }
         slots.stream().forEach(slot -> cpus.or(units.get(Math.floorMod((long) slot + rotation, units.size()))));
-        Linux.setAffinity(threadId, cpus);
+        return cpus;
     }
 
     private static void visitThreads(long pid, IntConsumer visitor) {

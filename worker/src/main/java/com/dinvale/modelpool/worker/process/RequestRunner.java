@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private static final ProcessLimits LIMITS = ProcessLimits.DEFAULT;
     private static final int MAX_PENDING_PROBES = 256;
+    private static final int CANCEL_WAIT_FACTOR = 4;
 
     /** Passing a request to the process and back takes up to this long on an idle host, and a nanosecond per byte. */
     private static final long HAND_OVER_NANOS = 500_000;
@@ -47,6 +48,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private BitSet idleSlots = new BitSet();
     private long deadlineNanos;
     private long longestResultNanos;
+    private long lastCpuWaitNanos;
     private int requestedThreadCount;
 
     /**
@@ -159,8 +161,9 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             longestResultNanos = Math.max(longestResultNanos, request.progressNanos);
         }
         request.thread.state = State.IDLE;
-        request.completion.complete(
-                List.of(createOutcome(kind, body)), request.divideRunTime(cost, body.readableBytes()));
+        ExecutionTime time = request.divideRunTime(cost, body.readableBytes());
+        lastCpuWaitNanos = time.cpuWaitNanos();
+        request.completion.complete(List.of(createOutcome(kind, body)), time);
         // After the completion, which often passes the slot to a suspended request of this process.
         applyStates();
     }
@@ -258,6 +261,11 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         for (; requestedThreadCount < overdue.size(); requestedThreadCount++) {
             control.writeFrame(ModelProtocol.ADD_THREAD, Unpooled.EMPTY_BUFFER);
         }
+    }
+
+    /** A cancellation needs a CPU for two threads. Replacing a thread that merely waits for one would lengthen every wait. */
+    private long getCancelTimeoutNanos() {
+        return LIMITS.cancelTimeoutNanos() + CANCEL_WAIT_FACTOR * lastCpuWaitNanos;
     }
 
     private long countDetached() {
@@ -427,7 +435,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             requests.forEach(request -> request.overlapsCancelled = true);
             sendControlFrame(ModelProtocol.CANCEL);
             input.reduceToChecksum();
-            context.loop().schedule(LIMITS.cancelTimeoutNanos(), this::checkCancelled);
+            context.loop().schedule(getCancelTimeoutNanos(), this::checkCancelled);
         }
 
         private void finishWaiting() {
@@ -445,7 +453,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
                 return;
             }
             if (thread.state == State.SUSPENDED) {
-                context.loop().schedule(LIMITS.cancelTimeoutNanos(), this::checkCancelled);
+                context.loop().schedule(getCancelTimeoutNanos(), this::checkCancelled);
             } else {
                 startTimeout(Math.max(LIMITS.overdueTimeoutNanos(), 2 * longestResultNanos));
                 detachOverdueRequests();
