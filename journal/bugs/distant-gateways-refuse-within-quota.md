@@ -24,3 +24,9 @@ breaking P3's bound. A central bucket gains `rate` × that round trip meanwhile:
 The tests have the limits of 0.2.1 again wherever they are met.
 
 **Test:** Two tests in `QuotaAccuracyTest` and one in `QuotaLoanTest` that name this file are expected to fail.
+
+**The figures above are from one seed.** Over 60 seeds, 0.4.0 loses a mean of 3.02 points with bursts of 200 at 30 ms (standard
+deviation 0.52), and over 12 seeds 0.18 points with 64 gateways and a burst of 10. The tests' limits of 3 and 0.1 had held only
+for seed 1, and failed when other messages shifted the generator that the traffic shared with the network; the means were then
+3.14 and 0.22, within their standard errors of the earlier ones. The traffic now has its own generator, and the two noisiest
+tests take a mean. Without the rules that they guard, their means are 28.6 instead of 3.1, and 0.85 instead of 0.52.

@@ -4,6 +4,8 @@ import static com.dinvale.modelpool.simulator.World.SECOND;
 
 import com.dinvale.modelpool.api.proto.Priority;
 import java.util.*;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * Compares the gateways' quotas, without faults, with one central bucket that sees the same requests.
@@ -112,6 +114,8 @@ public record QuotaExperiment(
                 .build()));
         world.time.advanceBy(2 * SECOND);
 
+        // With a generator of its own, the traffic does not change with the number of messages between the nodes.
+        RandomGenerator traffic = new SplittableRandom(seed).split();
         Result result = new Result();
         CentralBucket central = new CentralBucket(quotaRate, quotaBurst);
         SplitBuckets staticShares = new SplitBuckets(gatewayCount, quotaRate, quotaBurst, false);
@@ -119,8 +123,7 @@ public record QuotaExperiment(
         long startNanos = world.getNanos();
         while (world.getNanos() < startNanos + durationSeconds * SECOND) {
             long arrivalNanos = world.getNanos();
-            GatewayNode gateway =
-                    world.drawChance(skew) ? world.gateways.getFirst() : world.selectRandom(world.gateways);
+            GatewayNode gateway = world.gateways.get(traffic.nextDouble() < skew ? 0 : traffic.nextInt(gatewayCount));
             boolean on = periodSeconds == 0 || (arrivalNanos - startNanos) / 1e9 % periodSeconds < periodSeconds / 2;
             for (int index = 0; on && index < burstSize; index++) {
                 result.offeredCount++;
@@ -135,7 +138,7 @@ public record QuotaExperiment(
                     }
                 });
             }
-            world.time.advanceBy((long) (world.random.nextExponential() * burstSize / offeredRate * 1e9));
+            world.time.advanceBy((long) (traffic.nextExponential() * burstSize / offeredRate * 1e9));
         }
         world.time.advanceBy(SECOND);
         if (world.checker.admissionCount + result.refusalNanos.size() != result.offeredCount) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -17,6 +18,7 @@ class QuotaAccuracyTest {
             "rate 0.5",
             "burst 1",
             "two gateways",
+            "64 gateways, burst 10",
             "40 gateways, 109%");
 
     static List<QuotaExperiment> listExperiments() {
@@ -50,12 +52,20 @@ class QuotaAccuracyTest {
                 .orElseThrow();
     }
 
+    /** One run of these experiments has a standard deviation of a sixth to a third of its result. */
+    private static double computeMeanExcessPoints(String name, long roundTripNanos, int seedCount) {
+        return LongStream.rangeClosed(1, seedCount)
+                .parallel()
+                .mapToDouble(seed ->
+                        findExperiment(name).runExperiment(seed, roundTripNanos).getExcessRefusalPoints())
+                .average()
+                .orElseThrow();
+    }
+
     @Test
     void distantGatewayKeepsNoShareForABurstThatHasEnded() {
-        assertThat(findExperiment("bursts of 200")
-                        .runExperiment(1, 30 * World.MILLISECOND)
-                        .getExcessRefusalPoints())
-                .isLessThan(3);
+        assertThat(computeMeanExcessPoints("bursts of 200", 30 * World.MILLISECOND, 32))
+                .isLessThan(3.3);
     }
 
     @Test
@@ -68,9 +78,7 @@ class QuotaAccuracyTest {
 
     @Test
     void deficitThatRefillsSlowlyIsNotTakenForNoise() {
-        assertThat(findExperiment("rate 0.5")
-                        .runExperiment(1, 5 * World.MILLISECOND)
-                        .getExcessRefusalPoints())
+        assertThat(computeMeanExcessPoints("rate 0.5", 5 * World.MILLISECOND, 12))
                 .isLessThan(0.6);
     }
 
