@@ -12,6 +12,10 @@
 
 **A fix is possible, and was not built,** if the leader reaches every worker, because the missing gateways could then get no result. Using that would need a worker's confirmation in each lease, so that they answer no 401 or 404 either, and a fence over every worker that they have ever known. That is a new lease protocol, which gateways of 0.3.0 would not follow, and one worker that has left for good disables it.
 
+Acknowledging a revocation of a digest once every worker has applied it was considered again, and rejected for a further reason: controllers that recover without one of their members rely on every acknowledged revision being on the disks of half of the gateways. The workers apply the committed revocation anyway.
+
+Gateways that are lost [one at a time](../gateway-replacement.md) no longer lead here. Where most are lost at once, `status` names the command (`LeaseAuthority.findWaitCause`), and a new gateway no longer lowers the survivors' shares.
+
 A fix is also possible, and was not built, for gateways that stop cleanly after their controllers and keep their disks. Such a disk could record that its id will never serve again without a leader, and the process with the new id could show that record.
 
 **Tests.** `GatewayMembershipTest.newGatewaysServeAfterMostOthersHaveCrashed`; `changeIsAcknowledgedAfterMostGatewaysHaveCrashed` and `changeIsAcknowledgedWhileMostDisksOfGatewaysStall` are expected to fail.

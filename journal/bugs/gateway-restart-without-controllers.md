@@ -4,9 +4,9 @@
 
 **Cause.** A restarted gateway could not know whether it alone had confirmed a revocation.
 
-**Fix.** It resumes from its stored policy (`ApprovalLease.tryResume`), once every voter has answered with its own state, and one of them is caught up. A copied or restored file is not resumable, because the disk records the file's inode and creation time.
+**Fix.** It resumes from its stored policy (`ApprovalLease.tryResume`), once enough voters have answered with their own state, and one of them is caught up. Enough means that they include two members of every blocking set: all of up to four gateways, four of five, five of seven. A copied or restored file is not resumable, because the disk records the file's inode and creation time.
 
-**Cost.** A block-level snapshot of a disk cannot be recognized. Because every voter must answer, that does harm only if half of them have one, the others have missed a revocation, and no controller is reachable.
+**Cost.** A block-level snapshot of a disk cannot be recognized. That does harm only if two gateways have one (or one of a pool of two), the others that answer have missed a revocation, and no controller is reachable. At first every voter had to answer, which tolerated more snapshots in pools of five or more, but no absent gateway.
 
 **Still open.** If all gateways restart, the only one included, they wait for a controller. So does a removed gateway, because no fence waits for it.
 
@@ -14,4 +14,4 @@
 
 **One of three down, and a second restarted** after more than 4 s, also ends serving until the third or a controller returns; a model-run black-box test of the controllers showed it. The two that run see the same as in this execution: the survivor was cut off, the other two confirmed a revocation, and the restarted one returned from a block-level snapshot. Resuming with a majority would thus let a single old disk revive a revoked key, so here too safety was chosen.
 
-**Tests.** `GatewayMembershipTest.allButOneGatewayResumeFromTheirDisksWithoutControllers`; `gatewaysServeAfterAllHaveRestartedWithoutControllers` and `majorityServesAfterOneOfItHasRestartedWithoutControllers` are expected to fail.
+**Tests.** `GatewayReplacementTest.restartedGatewaysResumeWithoutControllersIfMoreThanAMajorityAnswers`, `GatewayMembershipTest.allButOneGatewayResumeFromTheirDisksWithoutControllers`; `gatewaysServeAfterAllHaveRestartedWithoutControllers` and `majorityServesAfterOneOfItHasRestartedWithoutControllers` are expected to fail.

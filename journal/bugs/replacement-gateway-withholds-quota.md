@@ -11,8 +11,7 @@ id and disk gave 19 and 0. Each variant ran once.
 at once. `ShareTable.updateTargets` lowers the other shares immediately and raises the new one
 only after the fence, which takes 4.1 s because of the stopped gateway, plus 0.26 s of escrow.
 
-**Fix:** none; the bug is open, and no fix was attempted. Proposed: while a member is silent,
-register a new gateway with `quota_suspended`, and restore its share once the silent member
-is removed.
+**Fix:** a new gateway is registered without a share, and borrows tokens. It gets its share in the next change, whose fence
+no longer waits for the stopped gateway ([the design](../gateway-replacement.md)). The 0.26 s of escrow remain.
 
-**Test:** none in the repository.
+**Test:** `GatewayReplacementTest.successorLowersNoShareWhileTheFenceWaits`.

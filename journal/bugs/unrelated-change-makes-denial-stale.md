@@ -9,7 +9,7 @@ requests were unaffected.
 **Cause:** `FrontendCall.denyCall` confirms the denial with `FrontendState.checkLease`, which
 requires an unchanged revision.
 
-**Fix:** none; the bug is open, and no fix was attempted. Proposed: if only the revision differs,
-check the key and size again under the current policy.
+**Fix:** the routing loop checks the key and the size limit again under the policy for which it holds the lease. Only a
+denial that this policy would not repeat becomes `POLICY_STALE`.
 
-**Test:** none in the repository.
+**Test:** `ClientKeysTest.unrelatedRevisionDoesNotMakeADenialStale`.

@@ -47,6 +47,8 @@ final class WorkerNode extends Node {
     boolean faulty;
     /** Whether every execution on this worker ends with an error. */
     boolean failing;
+    /** Added to each fetch that starts from now on. */
+    long fetchDelayNanos;
 
     /** May be replaced before the worker starts. */
     WorkerSpec spec;
@@ -143,7 +145,7 @@ final class WorkerNode extends Node {
             }
             sendTrackerRequest(TrackerRequest.newBuilder()
                     .addFetches(SourceRequest.newBuilder().setDigest(digest).setScheme(TransferScheme.CHAIN)));
-            process.schedule(world.random.nextLong(400 * World.MILLISECOND), () -> {
+            process.schedule(fetchDelayNanos + world.random.nextLong(400 * World.MILLISECOND), () -> {
                 boolean fetched = Defect.parseDigest(digest) != Defect.UNFETCHABLE
                         && (!world.storeDown
                                 || world.workers.stream().anyMatch(worker -> worker.cachedDigests.contains(digest)));

@@ -4,12 +4,15 @@ import static com.dinvale.modelpool.simulator.Environment.MILLISECOND;
 import static com.dinvale.modelpool.simulator.Environment.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
 import com.dinvale.modelpool.core.placement.Planner;
 import com.dinvale.modelpool.core.placement.state.EventLog;
 import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -121,6 +124,69 @@ class ImpairedWorkerTest {
         faultEnded = true;
         world.time.advanceBy(15 * SECOND);
         assertThat(world.workers).noneMatch(worker -> describeWorker(worker).impaired());
+    }
+
+    @Test
+    void gatewayInsideAGrayZoneDoesNotVouchForItsWorkers() {
+        startPool(2, 1);
+        String zone = findHolder().spec.getZone();
+        Map<Boolean, List<WorkerNode>> workers = world.workers.stream()
+                .collect(Collectors.partitioningBy(
+                        worker -> worker.spec.getZone().equals(zone)));
+        flapLinks(workers.get(false), world.gateways.subList(0, 1), SECOND, 200 * MILLISECOND);
+        flapLinks(workers.get(true), world.gateways.subList(1, 2), SECOND, 200 * MILLISECOND);
+        world.time.advanceBy(10 * SECOND);
+        assertThat(listImpairments())
+                .containsExactlyInAnyOrderElementsOf(
+                        workers.get(true).stream().map(worker -> worker.id).toList());
+    }
+
+    @Test
+    void pinnedReplicaThatCannotBeFetchedInTimeMoves() {
+        startPool(3, 1);
+        world.workers.forEach(worker -> worker.fetchDelayNanos = 1000 * SECOND);
+        operator.submitChange(
+                "add",
+                policy -> policy.toBuilder()
+                        .addModels(operator.createModel("added", 1, 1)
+                                .setReserveReplicas(1)
+                                .setStandbyReplicas(0)
+                                .setPrefetchDisabled(true))
+                        .build());
+        world.time.advanceBy(SECOND);
+        List<String> slowHolders = listHolders("added", ReplicaState.FETCHING);
+        assertThat(slowHolders).hasSize(1);
+        world.workers.forEach(worker -> worker.fetchDelayNanos = 0);
+
+        world.time.advanceBy(8 * SECOND);
+        assertThat(listHolders("added", ReplicaState.READY)).hasSize(1).doesNotContainAnyElementsOf(slowHolders);
+        assertThat(listHolders("added", ReplicaState.FETCHING)).isEmpty();
+    }
+
+    @Test
+    void fetchThatIsSlowEverywhereLosesNoProgress() {
+        startPool(3, 1);
+        world.workers.forEach(worker -> worker.fetchDelayNanos = 20 * SECOND);
+        operator.submitChange(
+                "add",
+                policy -> policy.toBuilder()
+                        .addModels(operator.createModel("added", 1, 1)
+                                .setReserveReplicas(1)
+                                .setStandbyReplicas(0)
+                                .setPrefetchDisabled(true))
+                        .build());
+        world.time.advanceBy(19 * SECOND);
+        assertThat(listHolders("added", ReplicaState.FETCHING)).hasSize(2);
+        world.time.advanceBy(3 * SECOND);
+        assertThat(listHolders("added", ReplicaState.READY)).hasSize(1);
+    }
+
+    private List<String> listHolders(String model, ReplicaState state) {
+        return world.workers.stream()
+                .filter(worker -> describeWorker(worker).replicas().stream()
+                        .anyMatch(replica -> replica.getModel().equals(model) && replica.getState() == state))
+                .map(worker -> worker.id)
+                .toList();
     }
 
     @Test

@@ -122,8 +122,7 @@ public final class GatewayCore<P> {
         int workerCount = host.getAnsweringWorkerCount();
         return workerCount == 0
                 || coordinator.isCutOffFromPeers()
-                || coordinator.hasPeer(
-                        peer -> !peer.hasAnsweringWorkerCount() || peer.getAnsweringWorkerCount() > workerCount);
+                || coordinator.hasPeer(peer -> peer.getAnsweringWorkerCount() > workerCount);
     }
 
     public void onLeaderMessage(ControllerMessage message) {

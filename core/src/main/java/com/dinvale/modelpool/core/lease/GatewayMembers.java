@@ -21,7 +21,7 @@ public final class GatewayMembers {
     /**
      * Returns whether a process with the id of {@code member} is the registered one or its successor: two processes can share
      * neither a data directory nor a listening socket. Any other one may run beside it, also under the same address. Without
-     * a socket id, the address stands for it. An empty address is unknown, and matches.
+     * a socket id, the address stands for it. An empty address, as of a peer that has sent nothing yet, matches.
      */
     private static boolean matchesProcess(GatewayMember member, String linkAddress, long storageId, long socketId) {
         boolean sameSocket = (socketId != 0 && member.getSocketId() != 0)
@@ -38,7 +38,9 @@ public final class GatewayMembers {
     }
 
     static boolean matchesSender(GatewayMember member, LeaseRequestMessage report) {
-        return matchesProcess(member, report.getLinkAddress(), report.getStorageId(), report.getSocketId());
+        // A member in a policy that release 0.3.0 has stored has no id by which to recognize its successor.
+        return (member.getStorageId() == 0 && member.getSocketId() == 0 && report.getStorageId() != 0)
+                || matchesProcess(member, report.getLinkAddress(), report.getStorageId(), report.getSocketId());
     }
 
     /** Returns whether {@code member} lets {@code process} serve without another registration. */

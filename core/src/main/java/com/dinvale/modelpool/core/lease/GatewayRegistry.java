@@ -211,16 +211,16 @@ final class GatewayRegistry {
         if (!canFence) {
             return List.copyOf(members.values());
         }
-        demoteSilentVoters(members, promotionCount);
+        retireSilentVoters(members, promotionCount);
         return removeLeavingGateways(List.copyOf(members.values()));
     }
 
     /**
-     * Takes the votes of up to {@code promotionCount} silent voters, and of those beyond {@code demotionNanos}. Until then a
-     * voter may be restarting, and is needed for a majority if the controllers and another gateway fail. Two voters remain,
-     * because each of two can fence the other.
+     * Removes up to {@code promotionCount} silent voters, whose places others have taken, and takes the votes of those beyond
+     * {@code demotionNanos}. Until then a voter may be restarting, and is needed for a majority if the controllers and another
+     * gateway fail. Two voters remain, because each of two can fence the other.
      */
-    private void demoteSilentVoters(Map<String, GatewayMember> members, int promotionCount) {
+    private void retireSilentVoters(Map<String, GatewayMember> members, int promotionCount) {
         List<GatewayMember> voters = GatewayMembers.listVoters(List.copyOf(members.values()));
         List<GatewayMember> silent = listSilentMembers(voters).stream()
                 .sorted(Comparator.comparingLong(this::getSilenceNanos).reversed())
@@ -228,8 +228,9 @@ final class GatewayRegistry {
                 .toList();
         for (int index = 0; index < silent.size(); index++) {
             GatewayMember voter = silent.get(index);
-            if (getSilenceNanos(voter)
-                    >= (index < promotionCount ? THRESHOLDS.suspensionNanos() : THRESHOLDS.demotionNanos())) {
+            if (index < promotionCount && getSilenceNanos(voter) >= THRESHOLDS.suspensionNanos()) {
+                members.remove(voter.getId());
+            } else if (getSilenceNanos(voter) >= THRESHOLDS.demotionNanos()) {
                 members.put(voter.getId(), voter.toBuilder().setNonvoting(true).build());
             }
         }

@@ -34,6 +34,11 @@ public final class LinkProbe {
         return session.isClosed();
     }
 
+    /** A link that was closed because of a stall remains stalled until another replaces it. */
+    boolean isStalled() {
+        return probeId != 0 && silentTickCount >= STALL_TICK_COUNT;
+    }
+
     void onMessage(WorkerMessage message) {
         // The tick in which the message has arrived was not silent.
         silentTickCount = -1;

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.ProbedWorkers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ public final class LinkProber {
     }
 
     public void setWorkers(ProbedWorkers workers) {
+        // The stall of a closed link counts only while its worker stays on the list.
+        Set<String> previousIds = ticker == null ? Set.of() : Set.copyOf(workerIds);
+        probesByWorkerId.values().removeIf(probe -> probe.isClosed() && !previousIds.contains(probe.workerId));
         workerIds = workers.getWorkerIdsList();
         expiryNanos = scheduler.getNanos() + EXPIRY_NANOS;
         if (ticker == null) {
@@ -63,7 +67,7 @@ public final class LinkProber {
         }
         List<LinkProbe> probes = workerIds.stream()
                 .map(probesByWorkerId::get)
-                .filter(probe -> probe != null && !probe.isClosed())
+                .filter(probe -> probe != null && (!probe.isClosed() || probe.isStalled()))
                 .toList();
         int ticksPerProbe = Math.max(2, Math.ceilDiv(probes.size(), MAX_PROBES_PER_TICK));
         for (int index = 0; index < probes.size(); index++) {

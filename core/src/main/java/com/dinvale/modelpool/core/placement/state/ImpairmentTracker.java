@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  * Finds the workers that send heartbeats but do not serve, and marks them as impaired.
  *
  * <p>An ejection only makes a worker a suspect, because a bad gateway, a bad model and an overload cause ejections too. All
- * gateways then probe the suspects and a sample of the pool. A suspect is impaired if its links stall for most gateways
- * while most of the sample works, or if gateways keep ejecting its replica and leave most others of that model alone. At
- * most half of the workers are impaired. One returns after a probation, which doubles with each relapse.
+ * gateways then probe the suspects and a sample of the pool. Only gateways for which at least half of the sample works are
+ * trusted. A suspect is impaired if its links to most of those stall, or if gateways keep ejecting its replica and leave
+ * most others of that model alone. At most half of the workers are impaired. One returns after a probation, which doubles
+ * with each relapse.
  */
 public final class ImpairmentTracker {
     /** The ejections of one replica that have followed each other without a gap. */
@@ -37,13 +38,18 @@ public final class ImpairmentTracker {
 
     /** A worker that is probed, or has been impaired lately. */
     private static final class Examination {
-        final StallScore stalls = new StallScore();
+        final StallScore stalls;
         final Map<String, EjectionStreak> streaksByModel = new HashMap<>();
         long suspectedUntilNanos;
         /** Of the current or the last impairment; 0 if there has been none. */
         long probationNanos;
 
         long changedNanos;
+
+        Examination(long nowNanos) {
+            stalls = new StallScore(nowNanos);
+            suspectedUntilNanos = nowNanos;
+        }
     }
 
     private final ClusterState state;
@@ -108,7 +114,6 @@ public final class ImpairmentTracker {
                         gatewayId,
                         stalledNanos,
                         report.getIntervalNanos(),
-                        worker.isResponsive(),
                         examination.probationNanos,
                         state.getNanos());
             }
@@ -123,7 +128,7 @@ public final class ImpairmentTracker {
         examinations.entrySet().removeIf(entry -> isObsolete(entry.getKey(), entry.getValue()));
         List<WorkerState> suspects = new ArrayList<>();
         examinations.forEach((worker, examination) -> {
-            examination.stalls.removeExpiredLinks(nowNanos);
+            examination.stalls.updateLiveness(worker.isResponsive(), nowNanos);
             examination
                     .streaksByModel
                     .values()
@@ -151,18 +156,20 @@ public final class ImpairmentTracker {
                 .filter(worker -> !worker.isLost())
                 .toList();
         updateSample(live);
-        boolean poolWorks = 2 * sample.stream().filter(this::isWorking).count() >= sample.size();
+        Set<String> trustedIds = listTrustedGateways();
         long spareCount = live.size() / 2
                 - suspects.stream().filter(WorkerState::isImpaired).count();
         for (WorkerState worker : suspects) {
             Examination examination = getExamination(worker);
             if (!worker.isImpaired()) {
-                String cause = poolWorks && spareCount > 0 ? findImpairmentCause(worker, examination) : null;
+                String cause = !trustedIds.isEmpty() && spareCount > 0
+                        ? findImpairmentCause(worker, examination, trustedIds)
+                        : null;
                 if (cause != null) {
                     spareCount--;
                     impairWorker(worker, examination, cause, live);
                 }
-            } else if (examination.stalls.getWorkingNanos() >= examination.probationNanos) {
+            } else if (examination.stalls.getWorkingNanos(trustedIds) >= examination.probationNanos) {
                 spareCount++;
                 examination.stalls.clearScores();
                 setImpaired(worker, false, "it has answered the gateways' probes in time");
@@ -189,13 +196,17 @@ public final class ImpairmentTracker {
         sample.forEach(this::getExamination);
     }
 
-    private boolean isWorking(WorkerState worker) {
-        StallScore stalls = getExamination(worker).stalls;
-        return stalls.hasReports() && stalls.getScoreNanos() < THRESHOLDS.healthyScoreNanos();
+    private Set<String> listTrustedGateways() {
+        Map<String, Integer> workingCounts = new HashMap<>();
+        sample.stream()
+                .flatMap(worker -> getExamination(worker).stalls.streamSatisfiedGateways())
+                .forEach(gatewayId -> workingCounts.merge(gatewayId, 1, Integer::sum));
+        workingCounts.values().removeIf(count -> 2 * count < sample.size());
+        return workingCounts.keySet();
     }
 
-    private @Nullable String findImpairmentCause(WorkerState worker, Examination examination) {
-        if (examination.stalls.getScoreNanos() >= THRESHOLDS.impairedScoreNanos()) {
+    private @Nullable String findImpairmentCause(WorkerState worker, Examination examination, Set<String> trustedIds) {
+        if (examination.stalls.getScoreNanos(trustedIds) >= THRESHOLDS.impairedScoreNanos()) {
             return "its links to most gateways keep stalling";
         }
         int minGatewayCount = Math.min(2, state.getPolicy().getPolicy().getGatewaysCount());
@@ -252,7 +263,7 @@ public final class ImpairmentTracker {
     private boolean isSuspected(WorkerState worker, Examination examination) {
         return worker.isImpaired()
                 || examination.suspectedUntilNanos - state.getNanos() > 0
-                || examination.stalls.getScoreNanos() >= THRESHOLDS.healthyScoreNanos();
+                || examination.stalls.hasStalled();
     }
 
     private boolean isObsolete(WorkerState worker, Examination examination) {
@@ -263,11 +274,7 @@ public final class ImpairmentTracker {
     }
 
     private Examination getExamination(WorkerState worker) {
-        return examinations.computeIfAbsent(worker, _ -> {
-            Examination examination = new Examination();
-            examination.suspectedUntilNanos = state.getNanos();
-            return examination;
-        });
+        return examinations.computeIfAbsent(worker, _ -> new Examination(state.getNanos()));
     }
 
     private @Nullable WorkerState findWorker(String id) {

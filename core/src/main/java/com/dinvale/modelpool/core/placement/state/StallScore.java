@@ -1,14 +1,18 @@
 package com.dinvale.modelpool.core.placement.state;
 
 import static com.dinvale.modelpool.core.placement.state.ImpairmentThresholds.THRESHOLDS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * What the gateways' probes show about one worker. Each gateway's reports are summed up apart, and the result is the one
- * that a majority of them supports, so one bad gateway or link decides nothing.
+ * that a majority of them supports, so one bad link decides nothing.
  */
 final class StallScore {
     private static final class Link {
@@ -22,18 +26,32 @@ final class StallScore {
     }
 
     private final Map<String, Link> linksByGateway = new HashMap<>();
+    private boolean responsive = true;
+    /** Until then, stalls belong to an outage of the heartbeats, from which TCP recovers on each link at another time. */
+    private long outageEndNanos;
 
-    /** {@code responsive} says whether the worker's heartbeats arrive. */
-    void recordProbes(
-            String gatewayId,
-            long stalledNanos,
-            long intervalNanos,
-            boolean responsive,
-            long probationNanos,
-            long nowNanos) {
+    StallScore(long nowNanos) {
+        outageEndNanos = nowNanos;
+    }
+
+    /** Runs in every round. {@code nextResponsive} says whether the worker's heartbeats arrive. */
+    void updateLiveness(boolean nextResponsive, long nowNanos) {
+        if (responsive && !nextResponsive) {
+            // A further silence is a further outage, also for a link that has not recovered in between.
+            linksByGateway
+                    .values()
+                    .forEach(link -> link.outageNanos = Math.min(link.outageNanos, LIVENESS.suspectNanos()));
+        }
+        responsive = nextResponsive;
+        outageEndNanos = responsive ? outageEndNanos : nowNanos + THRESHOLDS.evidenceNanos();
+        linksByGateway.values().removeIf(link -> nowNanos - link.reportedNanos > THRESHOLDS.probationNanos());
+    }
+
+    void recordProbes(String gatewayId, long stalledNanos, long intervalNanos, long probationNanos, long nowNanos) {
         Link link = linksByGateway.computeIfAbsent(gatewayId, _ -> new Link());
-        long addedNanos =
-                responsive ? stalledNanos : Math.clamp(THRESHOLDS.maxOutageNanos() - link.outageNanos, 0, stalledNanos);
+        long addedNanos = nowNanos - outageEndNanos >= 0
+                ? stalledNanos
+                : Math.clamp(THRESHOLDS.maxOutageNanos() - link.outageNanos, 0, stalledNanos);
         // The limit lets the scores of a fault that the whole pool has shared fall below the thresholds together.
         link.scoreNanos = Math.clamp(
                 link.scoreNanos + addedNanos - intervalNanos / THRESHOLDS.decayDivisor(),
@@ -45,39 +63,44 @@ final class StallScore {
         link.reportedNanos = nowNanos;
     }
 
-    /** Forgets the gateways that have stopped reporting. A link that closes and opens again keeps its score. */
-    void removeExpiredLinks(long nowNanos) {
-        linksByGateway.values().removeIf(link -> nowNanos - link.reportedNanos > THRESHOLDS.probationNanos());
-    }
-
     void restartProbation() {
         linksByGateway.values().forEach(link -> link.workingNanos = 0);
     }
 
     void clearScores() {
-        linksByGateway.clear();
+        linksByGateway.values().forEach(link -> link.scoreNanos = 0);
     }
 
-    boolean hasReports() {
-        return !linksByGateway.isEmpty();
+    /** Returns the gateways for which the worker works. */
+    Stream<String> streamSatisfiedGateways() {
+        return linksByGateway.entrySet().stream()
+                .filter(entry -> entry.getValue().scoreNanos < THRESHOLDS.healthyScoreNanos())
+                .map(Map.Entry::getKey);
     }
 
-    /** Returns the score that more than half of the gateways have reached. */
-    long getScoreNanos() {
-        return selectValue(link -> link.scoreNanos, (linksByGateway.size() - 1) / 2);
+    /** Returns whether the links of at least half of the gateways have stalled lately. */
+    boolean hasStalled() {
+        return !linksByGateway.isEmpty() && 2 * streamSatisfiedGateways().count() <= linksByGateway.size();
     }
 
-    /** Returns the time for which the worker has worked for at least half of the gateways. */
-    long getWorkingNanos() {
-        return selectValue(link -> link.workingNanos, linksByGateway.size() / 2);
+    /** Returns the score that more than half of the reporting ones of {@code gatewayIds} have reached. */
+    long getScoreNanos(Set<String> gatewayIds) {
+        long[] scores = sortValues(gatewayIds, link -> link.scoreNanos);
+        return scores.length == 0 ? 0 : scores[(scores.length - 1) / 2];
     }
 
-    private long selectValue(ToLongFunction<Link> value, int rank) {
-        return linksByGateway.values().stream()
+    /** Returns the time for which the worker has worked for at least half of them. */
+    long getWorkingNanos(Set<String> gatewayIds) {
+        long[] times = sortValues(gatewayIds, link -> link.workingNanos);
+        return times.length == 0 ? 0 : times[times.length / 2];
+    }
+
+    private long[] sortValues(Set<String> gatewayIds, ToLongFunction<Link> value) {
+        return gatewayIds.stream()
+                .map(linksByGateway::get)
+                .filter(Objects::nonNull)
                 .mapToLong(value)
                 .sorted()
-                .skip(Math.max(0, rank))
-                .findFirst()
-                .orElse(0);
+                .toArray();
     }
 }

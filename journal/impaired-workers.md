@@ -1,0 +1,55 @@
+# Judging workers by their work
+
+## The problem
+
+A model-run black-box test dropped all packets above 1,400 bytes to and from one zone's workers. Their heartbeats are smaller,
+so they kept their pinned replicas. Every request for those models failed for as long as the fault lasted, and `status` said
+"settled". The gateways knew: they ejected the replicas, closed the links after 2 s, and dialed again. But the leader only
+logged ejections, and a link was never missing for long enough to count.
+
+## Options
+
+The first two were rejected by reasoning, and not built.
+
+| Option | Verdict |
+|---|---|
+| Count ejections | A bad gateway, a failing model and an overload cause as many. A gateway with traffic for one model cannot tell its own fault from the worker's. An empty worker causes none, so it would return by a timer and fail real requests again |
+| Report the share of unanswered attempts for each worker | It ignores bad models, but has the other faults. Routing also avoids a bad worker, which removes the evidence |
+| **An ejection starts probes from every gateway, of the suspect and of a sample of the pool** | Chosen. It works without traffic, gives a control group, shows when the worker works again, and costs nothing in a healthy pool |
+
+A probe has 2 KiB in each direction, because small ones pass a path that loses only large packets. It counts as stalled only
+while its link delivers nothing else, or a worker whose link is full of its own results would lose its replicas to the next one
+that they fill. The limit of 100 ms is fixed: the measured round trip follows a gray worker's delays, and would hide them.
+
+## The thresholds
+
+- The score of 1.75 s lets a load of 3 s end within 10 s of the fault, also if the worker stalls for only half of the time.
+- A pause that stops the heartbeats too adds at most 1.25 s, because the rules for lost workers handle it, and the worker is
+  sound afterwards. The second within about 10 s impairs the worker, which is what catches flapping.
+- The sample has nine workers, taken evenly from the workers in the order of their zones. A random sample of that size would
+  have a majority in one of three zones once in seven times.
+
+## What failed
+
+- The first version took the median over all gateways, and a separate test of whether the sample worked. With a zone whose links
+  flapped every second, it needed 12 s. Two causes were found by reading: a gateway inside the zone vouched for its workers, and
+  a link that was closed for its stall stopped counting. Now a gateway counts only if most of the sample works for it, which
+  replaced the separate test, and a closed link stays stalled.
+- An overdue load was first treated like a replica on a draining worker. A test with loads of 10 s then took 16.9 s. Now an overdue replica keeps loading beside its successor, and a load without peers is overdue only while it
+  fetches.
+
+## Measurements
+
+Real processes in network namespaces, on four CPUs; one run each.
+
+With large packets lost in one zone (nine workers, nine models with one replica, loads of 2 s), the three workers were impaired
+after 2.6 s, and the replacements were ready after 4.7 s. 43 requests failed in the first 5 s, and none of 2,128 afterwards.
+
+
+
+## What is left
+
+- A new leader does not inherit the verdicts, and needs the same 2 s again once the worker causes an ejection.
+- A worker that answers in time but computes slowly is only [avoided by routing](slow-replicas.md). It cannot be told from one
+  that is overloaded, where a move would add load.
+- A failing replica that gets no traffic is not noticed, and one without a working sibling is taken for a failing model.
