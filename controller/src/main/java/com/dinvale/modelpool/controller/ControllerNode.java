@@ -66,6 +66,7 @@ public final class ControllerNode implements RunningNode {
     private final ArtifactLookup artifacts;
     private final ControllerSettings settings;
     private final PolicyCollector policyCollector = new PolicyCollector(loop);
+    private final NodeObserver nodeObserver = new NodeObserver(loop);
     private final ControllerMetrics metrics;
     private final PlacementMetrics placementMetrics = new PlacementMetrics();
     private volatile @Nullable LeaderTerm term;
@@ -84,7 +85,7 @@ public final class ControllerNode implements RunningNode {
                 .setLinkAddress(node.getAdvertisedAddress(settings.linkPort()).toString())
                 .setHttpAddress(node.getAdvertisedAddress(node.httpPort()).toString())
                 .build();
-        supervisor = new MemberSupervisor(identity, node.dataDirectory(), settings.peers(), network);
+        supervisor = new MemberSupervisor(identity, node.dataDirectory(), settings.peers(), network, nodeObserver);
         artifacts = new ArtifactLookup(this::findArtifacts, adminExecutor);
         epochs = new EpochOperations(supervisor);
         memberRoutes = new MemberRoutes(epochs, loop, adminExecutor);
@@ -124,6 +125,7 @@ public final class ControllerNode implements RunningNode {
         loop.execute(() -> {
             loop.scheduleRepeating(RAFT.leadershipCheckPeriod().toNanos(), this::checkLeadership);
             loop.scheduleRepeating(SESSIONS.tickPeriod().toNanos(), () -> {
+                nodeObserver.onTick();
                 LeaderTerm current = term;
                 if (current != null) {
                     current.getSessions().onTick();
@@ -223,7 +225,7 @@ public final class ControllerNode implements RunningNode {
     }
 
     private void handleHello(NodeConnection connection) {
-        if (policyCollector.claimConnection(connection)) {
+        if (nodeObserver.claimConnection(connection) || policyCollector.claimConnection(connection)) {
             return;
         }
         LeaderTerm current = checkLeadership();

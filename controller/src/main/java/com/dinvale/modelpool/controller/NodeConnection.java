@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.EpochPromise;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Policy;
@@ -39,6 +40,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     private @Nullable SessionRegistry registry;
     private @Nullable Consumer<Policy> policyReceiver;
     private NodeHello hello = NodeHello.getDefaultInstance();
+    private boolean promiseRequested;
     private PolicyVersion reportedVersion = PolicyVersion.getDefaultInstance();
     private long policyRevision;
     private long sentRevision;
@@ -52,7 +54,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     private long lastSendNanos;
     private long lastUnpausedNanos;
 
-    /** {@code helloHandler} must call {@link #beginSession}, {@link #requestPolicy} or {@link #redirectNode}. */
+    /** {@code helloHandler} must call {@link #beginSession}, {@link #requestPolicy}, {@link #requestPromise} or {@link #redirectNode}. */
     NodeConnection(
             Scheduler scheduler, Consumer<NodeConnection> helloHandler, Supplier<List<String>> controllerAddresses) {
         this.controllerAddresses = controllerAddresses;
@@ -138,6 +140,36 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
         send(ControllerMessage.newBuilder()
                 .setPolicyRequest(PolicyRequest.getDefaultInstance())
                 .build());
+    }
+
+    /** Asks the gateway for {@code promise} and returns true, once for each link. Its answer is another hello. */
+    boolean requestPromise(EpochPromise promise) {
+        if (promiseRequested) {
+            return false;
+        }
+        promiseRequested = true;
+        helloTimer = scheduler.schedule(SESSIONS.helloTimeout().toNanos(), this::close);
+        send(ControllerMessage.newBuilder().setPromiseRequest(promise).build());
+        return true;
+    }
+
+    boolean hasRequestedPromise() {
+        return promiseRequested;
+    }
+
+    /** Returns whether a leader has welcomed the node on this link. */
+    boolean isSession() {
+        return registry != null;
+    }
+
+    /** Returns the hello. A gateway that has since reported a policy in its session has stored that, and caught up. */
+    NodeHello getUpdatedHello() {
+        return reportedVersion.getRevision() == 0
+                ? hello
+                : hello.toBuilder()
+                        .setPolicyVersion(reportedVersion)
+                        .setResumed(true)
+                        .build();
     }
 
     void redirectNode(String leaderAddress, String errorMessage) {

@@ -52,7 +52,8 @@ final class PolicyCollector {
             return false;
         }
         NodeHello hello = connection.getHello();
-        answers.add(new GatewayPoll.Answer(hello.getNodeId(), connection.getHelloVersion(), hello.getCaughtUp()));
+        answers.add(new GatewayPoll.Answer(
+                hello.getNodeId(), connection.getHelloVersion(), hello.getCaughtUp() || hello.getResumed()));
         if (connection.getRole() != NodeRole.GATEWAY || isCollected(connection.getHelloVersion())) {
             return false;
         }

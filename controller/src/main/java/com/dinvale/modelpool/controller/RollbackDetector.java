@@ -24,9 +24,9 @@ import org.slf4j.LoggerFactory;
  * history lacks. That leader must stop, or it would bring back revoked digests. Lives for one term, and is confined to the
  * event loop.
  *
- * <p>A registered gateway proves a rollback. Any other node may come from a copy of the cluster, so it stops the leader
- * only while it keeps dialing, and either no majority of the gateways has confirmed the history, or a leader of this
- * history created its revision.
+ * <p>A registered gateway proves a rollback, unless its epoch is late enough to be that of a restored copy of the cluster.
+ * Any other node may come from such a copy too. These stop the leader only while they keep dialing, and either no majority
+ * of the gateways has confirmed the history, or a leader of this history created their revision.
  *
  * <p>No gateway gets a session until the history is verified, because those with a lost change may be absent. A majority of
  * the controllers that has kept running verifies it. So does a majority of the gateways that have kept their state, which
@@ -195,11 +195,19 @@ final class RollbackDetector {
 
     private void recordRollback(NodeHello hello, PolicyVersion version, Policy policy) {
         String description = describeRollback(hello.getNodeId(), version.getRevision(), policy.getRevision());
-        if (hello.hasGateway()
+        boolean registered = hello.hasGateway()
                 && policy.getGatewaysList().stream()
                         .anyMatch(member -> member.getId().equals(hello.getNodeId())
                                 && member.getLinkAddress()
-                                        .equals(hello.getGateway().getLinkAddress()))) {
+                                        .equals(hello.getGateway().getLinkAddress()));
+        if (registered) {
+            confirmedIds.remove(hello.getNodeId());
+            statefulIds.remove(hello.getNodeId());
+        }
+        // A restore skips an epoch. If that epoch is this cluster's own, half of the gateways will show it.
+        boolean possibleCopy = version.getRevision() >> ReplicatedState.EPOCH_SHIFT
+                > (policy.getRevision() >> ReplicatedState.EPOCH_SHIFT) + 1;
+        if (registered && !possibleCopy) {
             cause = description;
             verdict.complete(null);
         } else if (suspectedCause.isEmpty() || !suspicionProven || PolicyLineage.hasSegmentOf(policy, version)) {

@@ -93,6 +93,7 @@ final class SessionRegistry {
                 .setWelcome(Welcome.newBuilder()
                         .setLeaderId(context.getLeaderId())
                         .setTerm(context.getTerm())
+                        .setClusterId(getPolicy().getPolicy().getClusterId())
                         .addAllControllerAddresses(connection.listControllerAddresses()))
                 .build());
         connection.sendPolicy(publisher);

@@ -45,7 +45,8 @@ class LeaderTermTest {
                 MemberStatus.newBuilder().setId("only").build(),
                 directory,
                 Map.of("only", new Address("127.0.0.1", 1)),
-                network);
+                network,
+                new NodeObserver(loop));
         supervisor.start();
         new EpochOperations(supervisor)
                 .bootstrapCluster(

@@ -151,19 +151,43 @@ class RollbackDetectorTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "gateway-from-copy-stops-pool.md", message = "have lost changes")
     void registeredGatewayFromARestoredCopyStopsNoLeader() {
+        RollbackDetector detector = createDetector(createPolicy("a", "b", "c"));
+        Stream.of("a", "b", "c").forEach(id -> sendHello(detector, id, 5));
+
+        sendRegisteredHello(detector, "c", 2L << 40);
+
+        assertThat(detector.getCause()).isEmpty();
+    }
+
+    @Test
+    void halfOfTheGatewaysInALaterEpochStopTheLeaderThatTheyHadConfirmed() {
+        RollbackDetector detector = createDetector(createPolicy("a", "b", "c"));
+        Stream.of("a", "b", "c").forEach(id -> sendHello(detector, id, 5));
+
+        Stream.of("b", "c").forEach(id -> sendRegisteredHello(detector, id, 2L << 40));
+
+        assertThat(detector.getCause()).contains("have lost changes");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6", "1099511627776"})
+    void oneRegisteredGatewayProvesARollbackWithinAnEpochOrOfAChangeOfMembers(long revision) {
         RollbackDetector detector = createDetector(createPolicy("a", "b", "c"));
         Stream.of("a", "b").forEach(id -> sendHello(detector, id, 5));
 
+        sendRegisteredHello(detector, "c", revision);
+
+        assertThat(detector.getCause()).contains("c has revision " + revision);
+    }
+
+    private static void sendRegisteredHello(RollbackDetector detector, String gatewayId, long revision) {
         detector.recordHello(
                 NodeHello.newBuilder()
-                        .setNodeId("c")
-                        .setGateway(GatewaySpec.newBuilder().setLinkAddress("c:1"))
+                        .setNodeId(gatewayId)
+                        .setGateway(GatewaySpec.newBuilder().setLinkAddress(gatewayId + ":1"))
                         .build(),
-                PolicyVersion.newBuilder().setRevision(2L << 40).setSegmentId(7).build());
-
-        assertThat(detector.getCause()).isEmpty();
+                PolicyVersion.newBuilder().setRevision(revision).setSegmentId(7).build());
     }
 
     @Test

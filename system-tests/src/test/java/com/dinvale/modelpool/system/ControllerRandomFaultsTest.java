@@ -55,6 +55,7 @@ class ControllerRandomFaultsTest {
         RESTARTED_MINORITY,
         PAUSED_LEADER,
         POWER_FAILURE,
+        POWER_FAILURE_WITH_ABSENT_MINORITY,
         CHANGE_OF_MEMBERS,
         FORCED_EPOCH,
         PARTITIONED_MINORITY,
@@ -136,6 +137,7 @@ class ControllerRandomFaultsTest {
             case RESTARTED_MINORITY -> restartMinority(random.nextInt(10));
             case PAUSED_LEADER -> pauseLeader();
             case POWER_FAILURE -> failPower(selectDisks(selectMinority()));
+            case POWER_FAILURE_WITH_ABSENT_MINORITY -> failPowerWithAbsentMinority();
             case CHANGE_OF_MEMBERS -> changeMembers(1 + random.nextInt(raftAddresses.size()));
             case FORCED_EPOCH -> forceEpoch();
             case PARTITIONED_MINORITY -> partitionMinority();
@@ -281,6 +283,45 @@ class ControllerRandomFaultsTest {
             }
         }
         gatewayIds.forEach(fixture.cluster.getCluster()::waitUntilReady);
+    }
+
+    /**
+     * Every controller and gateway loses power. The majorities return in any order, and must serve by themselves. The
+     * absent members return later, with any earlier disks.
+     */
+    private void failPowerWithAbsentMinority() throws IOException {
+        List<String> absentIds = selectMinority();
+        List<String> gatewayIds = shuffleList(List.of("gateway-0", "gateway-1", "gateway-2"));
+        // A gateway that has just returned may not have its vote back yet.
+        TestCluster.waitUntil("three voting gateways", this::areAllGatewaysVoting);
+        memberIds.forEach(id -> fixture.getProcesses(id).killNode(id));
+        fixture.killNodes(gatewayIds);
+        for (String id : memberIds) {
+            stopController(id, false);
+        }
+        List<String> presentIds =
+                memberIds.stream().filter(id -> !absentIds.contains(id)).toList();
+        for (String id : shuffleList(
+                Stream.concat(presentIds.stream(), gatewayIds.stream().skip(1)).toList())) {
+            if (gatewayIds.contains(id)) {
+                fixture.startNodes(List.of(id));
+            } else {
+                startController(id, memberIds);
+            }
+            sleepRandomly();
+        }
+        interruptRecovery(presentIds);
+        clients.waitForWrites(5);
+        replaceDisks(selectDisks(absentIds));
+        absentIds.forEach(id -> startController(id, memberIds));
+        fixture.startNodes(List.of(gatewayIds.getFirst()));
+        gatewayIds.forEach(fixture.cluster.getCluster()::waitUntilReady);
+    }
+
+    private boolean areAllGatewaysVoting() {
+        JsonNode list = fixture.getClient(memberIds.getFirst()).getJson("/v1/gateways");
+        return list.path("gateways").size() == 3
+                && list.findValues("voting").stream().allMatch(JsonNode::asBoolean);
     }
 
     /** New members keep whatever disk they had. A power failure may then return a minority to the previous epoch. */

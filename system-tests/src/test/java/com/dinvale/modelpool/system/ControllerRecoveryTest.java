@@ -129,6 +129,14 @@ class ControllerRecoveryTest {
         fixture.startNodes(List.of(rolledBack, absent));
         fixture.waitForCause(rolledBack, "[" + holder + "] may hold the only copy");
         fixture.waitForCause(absent, "[" + holder + "] may hold the only copy");
+        if (!emptyDisk) {
+            TestCluster.waitUntil(
+                    "a node to show the lost write",
+                    () -> fixture.getClient(absent)
+                            .getJson("/v1/members")
+                            .toString()
+                            .contains("which no log that answers has"));
+        }
         AdminReply reply = fixture.getClient(absent).sendRequest("PUT", "/v1/pool", ControllerFixture.formatPool(0));
         assertThat(reply.status()).isEqualTo(503);
         assertThat(reply.body()).contains("nothing has changed", holder);

@@ -63,7 +63,7 @@ record ForcedRestore(
                     "a digest, key or token may have been revoked after revision " + policy.getRevision()
                             + ", the newest one found; no majority of the controllers or of the "
                             + policy.getGatewaysCount()
-                            + " gateways confirms it (no answer from " + gateways.listMissingIds(policy) + ")",
+                            + " gateways confirms it (" + gateways.describeMissingGateways(policy) + ")",
                     "Connect those gateways, or",
                     warnings);
         }

@@ -11,9 +11,11 @@ import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.controller.raft.MemberSupervisor;
 import com.dinvale.modelpool.controller.raft.PeerNetwork;
 import com.dinvale.modelpool.controller.raft.RaftMember;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /** Forwards an admin call to the leader, and retries during an election. A change is never sent twice. Blocks. */
 public final class LeaderForwarder {
@@ -37,16 +39,34 @@ public final class LeaderForwarder {
 
     /** The reply has status 0 if no leader has taken the call. */
     ForwardedReply forwardCall(ForwardedCall call) {
-        ForwardedReply reply = sendToLeader(call);
-        // The leader cannot wait for its successor, because the commit ends its term and may close its links.
-        MemberRoutes.findSuccessorEpoch(call, reply).ifPresent(new EpochOperations(supervisor)::awaitSuccessor);
+        ForwardedReply reply = sendToLeader(call, this::getLeaderId);
+        OptionalLong successorEpoch = MemberRoutes.findSuccessorEpoch(call, reply);
+        if (successorEpoch.isPresent()) {
+            // The leader cannot wait for its successor, because the commit ends its term and may close its links.
+            new EpochOperations(supervisor).awaitSuccessor(successorEpoch.getAsLong());
+            if (!awaitFence()) {
+                throw new OperationFailedException("epoch " + successorEpoch.getAsLong()
+                        + " runs, but too few gateways have confirmed it; keep the previous members running, repeat the"
+                        + " request, and see 'modelpool gateways'");
+            }
+        }
         return reply;
     }
 
-    private ForwardedReply sendToLeader(ForwardedCall call) {
+    /** Returns whether the gateways confirm the newest revision. This controller need not be a member. */
+    boolean awaitFence() {
+        ForwardedCall call = ForwardedCall.newBuilder()
+                .setMethod("GET")
+                .setUri("/v1/fence")
+                .setRootToken(true)
+                .build();
+        return sendToLeader(call, this::getLeaderIdAlsoIfStopped).getStatus() == 200;
+    }
+
+    private ForwardedReply sendToLeader(ForwardedCall call, Supplier<String> leaderIds) {
         long startNanos = System.nanoTime();
         do {
-            String leaderId = getLeaderId();
+            String leaderId = leaderIds.get();
             try {
                 ForwardedReply reply =
                         leaderId.isEmpty() ? ForwardedReply.getDefaultInstance() : sendCall(leaderId, call);
@@ -76,7 +96,9 @@ public final class LeaderForwarder {
                                 .setBody(call.toByteString()),
                         ADMIN.forwardTimeout())
                 .thenApply(body -> Futures.parseBody(ForwardedReply.parser(), body));
-        for (int pollCount = 0; !reply.isDone(); pollCount = isLeading(leaderId) ? 0 : pollCount + 1) {
+        for (int pollCount = 0;
+                !reply.isDone();
+                pollCount = leaderId.equals(getLeaderIdAlsoIfStopped()) ? 0 : pollCount + 1) {
             if (pollCount > ADMIN.pollsAfterLeaderChange()) {
                 throw new OperationFailedException(leaderId + " lost its leadership without answering");
             }
@@ -88,10 +110,10 @@ public final class LeaderForwarder {
     }
 
     /** A failure of this controller's own disk stops its member, which says nothing about the leader. */
-    private boolean isLeading(String leaderId) {
+    private String getLeaderIdAlsoIfStopped() {
         RaftMember member = supervisor.findMember();
         boolean stopped = member == null || !member.getFailure().isEmpty();
-        return leaderId.equals(stopped ? supervisor.getPolledLeaderId() : getLeaderId());
+        return stopped ? supervisor.getPolledLeaderId() : getLeaderId();
     }
 
     private String getLeaderId() {

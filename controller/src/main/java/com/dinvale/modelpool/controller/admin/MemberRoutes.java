@@ -12,6 +12,7 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.api.proto.UnacknowledgedChange;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
+import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.google.protobuf.ByteString;
@@ -154,7 +155,16 @@ public final class MemberRoutes {
             return CompletableFuture.completedFuture(describeEpoch(group, writer.getState()));
         }
         List<ControllerMember> members = selectMembers(body, group);
-        return CompletableFuture.supplyAsync(() -> operations.prepareSuccessor(group, members), executor)
+        // An epoch that the gateways have not confirmed gets no successor, which could overtake one that they have
+        // promised.
+        return writer.awaitAcknowledgement(writer.getState().policy().getRevision())
+                .exceptionally(failure -> {
+                    throw new AdminException(
+                            503,
+                            "the members have not changed, because the gateways must confirm that; "
+                                    + Futures.unwrapFailure(failure).getMessage());
+                })
+                .thenApplyAsync(_ -> operations.prepareSuccessor(group, members), executor)
                 .thenComposeAsync(
                         successor -> writer.commitChange(
                                         request.author(),

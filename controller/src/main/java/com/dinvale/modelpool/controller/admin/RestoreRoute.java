@@ -2,7 +2,6 @@ package com.dinvale.modelpool.controller.admin;
 
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
 
-import com.dinvale.modelpool.api.proto.ForwardedCall;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
@@ -70,7 +69,7 @@ public final class RestoreRoute {
                         .build());
         List<String> warnings =
                 new ArrayList<>(Objects.requireNonNull(selection.get()).warnings());
-        if (!awaitFence()) {
+        if (!forwarder.awaitFence()) {
             String message =
                     "epoch " + origin.getGroup().getEpoch() + " runs, but too few gateways have confirmed it, so"
                             + " others may still serve under an earlier policy; see 'modelpool gateways'";
@@ -82,17 +81,6 @@ public final class RestoreRoute {
         }
         warnings.addAll(checkArtifacts(origin.getState().getPolicy()));
         return MemberRoutes.describeEpoch(origin, warnings);
-    }
-
-    private boolean awaitFence() {
-        return forwarder
-                        .forwardCall(ForwardedCall.newBuilder()
-                                .setMethod("GET")
-                                .setUri("/v1/fence")
-                                .setRootToken(true)
-                                .build())
-                        .getStatus()
-                == 200;
     }
 
     /** Returns warnings, because a restore must work without the store, and workers may have a deleted artifact cached. */

@@ -9,12 +9,15 @@ import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.MemberStatus;
+import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.PeerRequest;
+import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.OriginRule;
-import com.dinvale.modelpool.core.policy.RecoveryRule;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.recovery.EpochPromises;
+import com.dinvale.modelpool.core.recovery.RecoveryRule;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations that begin an epoch: bootstrap, forced restore and a change of members. They block. */
 public final class EpochOperations {
-    /** Keeps revisions below 2^53, which JSON readers represent exactly. */
-    private static final long MAX_EPOCH = 8191;
-
     private final MemberSupervisor supervisor;
 
     public EpochOperations(MemberSupervisor supervisor) {
@@ -113,7 +113,8 @@ public final class EpochOperations {
         return awaitEpoch(supervisor.runExclusively(() -> {
             Map<String, MemberStatus> before = pollUntil(
                     RAFT.callTimeout(),
-                    statuses -> statuses.keySet().containsAll(expectedIds) && supervisor.isReachedByMembers(statuses));
+                    statuses -> statuses.keySet().containsAll(expectedIds)
+                            && supervisor.getIdentityCheck().isReachedByMembers(statuses));
             checkRestoreTarget(before);
             MemberStatus newest = findNewestLog(before);
             boolean majorityRunning = newest != null && RecoveryRule.isMajorityVerified(newest.getGroup(), before);
@@ -128,7 +129,7 @@ public final class EpochOperations {
             try {
                 GroupOrigin origin = originFactory.apply(suspendMembers(before));
                 return beginEpoch(origin);
-            } catch (RuntimeException e) {
+            } catch (IOException | RuntimeException e) {
                 supervisor.resumeMember();
                 callOthers(before, PeerRequest.Kind.RESUME_MEMBER);
                 throw e;
@@ -143,7 +144,7 @@ public final class EpochOperations {
         if (getMembers().stream().noneMatch(member -> member.getId().equals(selfId))) {
             throw new ChangeRefusedException(selfId + " is not a member; send the restore to one that is");
         }
-        supervisor.checkIdIsUnique(statuses);
+        supervisor.getIdentityCheck().checkIdIsUnique(statuses);
         checkNoneIsForeign(getMembers(), statuses);
         for (MemberStatus status : statuses.values()) {
             if (!RecoveryRule.hasUsableStorage(status)
@@ -160,12 +161,16 @@ public final class EpochOperations {
             ReplicatedState state,
             long minimumEpoch,
             HistoryEntry entry) {
-        long lastEpoch = Math.max(
-                state.policy().getRevision() >> ReplicatedState.EPOCH_SHIFT,
-                statuses.values().stream()
-                        .mapToLong(status -> status.getGroup().getEpoch())
-                        .max()
-                        .orElse(0));
+        Policy policy = state.policy().getPolicy();
+        Stream<Long> promisedEpochs = Stream.concat(
+                        statuses.values().stream().map(MemberStatus::getPromise),
+                        supervisor.getNodes().listHellos().stream().map(NodeHello::getPromise))
+                .map(promise -> EpochPromises.getPromisedEpoch(promise, policy.getClusterId()));
+        long lastEpoch = Stream.concat(
+                        promisedEpochs,
+                        statuses.values().stream()
+                                .map(status -> status.getGroup().getEpoch()))
+                .reduce(policy.getRevision() >> ReplicatedState.EPOCH_SHIFT, Math::max);
         // Skips one epoch, which an unreachable member may have begun through a change of members.
         long epoch = Math.max(minimumEpoch, lastEpoch + 2);
         MemberStatus newest = findNewestLog(statuses);
@@ -206,9 +211,8 @@ public final class EpochOperations {
     /** Includes those with an empty disk, which could otherwise start as fresh members. */
     private List<CompletableFuture<ByteString>> callOthers(Map<String, MemberStatus> statuses, PeerRequest.Kind kind) {
         return statuses.values().stream()
-                .filter(status ->
-                        (status.hasGroup() || (status.getStartToken() != 0 && RecoveryRule.hasUsableStorage(status)))
-                                && !status.getId().equals(supervisor.getStatus().getId()))
+                .filter(status -> (status.hasGroup() || RecoveryRule.hasUsableStorage(status))
+                        && !status.getId().equals(supervisor.getStatus().getId()))
                 .map(status -> supervisor
                         .getNetwork()
                         .sendCall(status.getId(), PeerRequest.newBuilder().setKind(kind), RAFT.transferTimeout()))
@@ -219,7 +223,7 @@ public final class EpochOperations {
     private static @Nullable MemberStatus findNewestLog(Map<String, MemberStatus> statuses) {
         return statuses.values().stream()
                 .filter(status -> status.getRevision() > 0)
-                .max(MemberSupervisor.EPOCH_ORDER.thenComparing(RecoveryRule.LOG_ORDER))
+                .max(RecoveryRule.EPOCH_ORDER.thenComparing(RecoveryRule.LOG_ORDER))
                 .orElse(null);
     }
 
@@ -232,8 +236,10 @@ public final class EpochOperations {
                         ? supervisor.requireStorage().readLastState()
                         : Futures.parseBody(
                                 ControllerState.parser(),
-                                supervisor.sendCall(
-                                        newest.getId(), PeerRequest.Kind.GET_LOCAL_STATE, newest.getGroup())));
+                                supervisor
+                                        .getNetwork()
+                                        .callMember(
+                                                newest.getId(), PeerRequest.Kind.GET_LOCAL_STATE, newest.getGroup())));
     }
 
     /** Returns the group that follows {@code current}. It can start only if all of {@code members} answer, so they must now. */
@@ -251,9 +257,8 @@ public final class EpochOperations {
                         .map(member -> Objects.requireNonNull(statuses.get(member.getId()))
                                 .getStartToken())
                         .toList();
-                // A member of an earlier release would not wait for the fresh ones.
                 return createGroup(current.getEpoch() + 1, members).toBuilder()
-                        .addAllStartTokens(tokens.contains(0L) ? List.of() : tokens)
+                        .addAllStartTokens(tokens)
                         .build();
             } catch (RuntimeException e) {
                 directory.setMembers(supervisor.getStatus().getGroup().getMembersList());
@@ -341,8 +346,8 @@ public final class EpochOperations {
     }
 
     private static RaftGroupSpec createGroup(long epoch, List<ControllerMember> members) {
-        if (epoch > MAX_EPOCH) {
-            throw new InvalidInputException("epoch is " + epoch + "; the limit is " + MAX_EPOCH);
+        if (epoch > RecoveryRule.MAX_EPOCH) {
+            throw new InvalidInputException("epoch is " + epoch + "; the limit is " + RecoveryRule.MAX_EPOCH);
         }
         return RaftGroupSpec.newBuilder()
                 .setGroupId(UUID.randomUUID().toString())
@@ -351,13 +356,8 @@ public final class EpochOperations {
                 .build();
     }
 
-    private GroupOrigin beginEpoch(GroupOrigin origin) {
-        try {
-            supervisor.beginEpoch(origin, true);
-        } catch (IOException e) {
-            throw new OperationFailedException(
-                    "cannot store epoch " + origin.getGroup().getEpoch() + ": " + e, e);
-        }
+    private GroupOrigin beginEpoch(GroupOrigin origin) throws IOException {
+        supervisor.getEpochTracker().beginEpoch(origin, true);
         return origin;
     }
 

@@ -5,10 +5,12 @@ import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.R
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.StateFiles;
 import com.dinvale.modelpool.api.StateFiles.CorruptionException;
+import com.dinvale.modelpool.api.proto.EpochPromise;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +22,8 @@ import org.slf4j.LoggerFactory;
  */
 final class MemberStorage {
     private static final Logger LOG = LoggerFactory.getLogger(MemberStorage.class);
+
+    private static final String PROMISE_FILE = "promise";
 
     private final Path dataDirectory;
     private final DiskMonitor monitor;
@@ -124,11 +128,31 @@ final class MemberStorage {
         }
     }
 
+    /** A corrupt promise is lost, as on an old disk. The gateways have it too. */
+    private EpochPromise readPromise() throws IOException {
+        try {
+            return StateFiles.readMessage(dataDirectory.resolve(PROMISE_FILE), EpochPromise.parser());
+        } catch (NoSuchFileException | CorruptionException e) {
+            return EpochPromise.getDefaultInstance();
+        }
+    }
+
+    void storePromise(EpochPromise promise) throws IOException {
+        try {
+            StateFiles.writeMessage(dataDirectory.resolve(PROMISE_FILE), promise);
+        } catch (IOException e) {
+            recordFailure("cannot store the promise of epoch " + promise.getEpoch() + ": " + e);
+            throw e;
+        }
+        status = status.toBuilder().setPromise(promise).build();
+    }
+
     /** Reads the end of the log. Returns false after an I/O error. */
     boolean reloadStatus() {
         MemberStatus.Builder next = MemberStatus.newBuilder();
         boolean readable = true;
         try {
+            next.setPromise(readPromise());
             GroupStorage current = group == null ? GroupStorage.findNewest(dataDirectory) : group;
             group = current;
             if (current != null) {

@@ -9,7 +9,7 @@ import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.core.policy.OriginRule;
-import com.dinvale.modelpool.core.policy.RecoveryRule;
+import com.dinvale.modelpool.core.recovery.RecoveryRule;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -66,6 +66,14 @@ final class OriginFilter {
         Map<MemberStatus, GroupOrigin> holders = new HashMap<>();
         Map<String, MemberStatus> statuses = new HashMap<>();
         for (MemberStatus status : answers) {
+            if (status.getPoolSchemaVersion() == 0) {
+                statuses.put(
+                        status.getId(),
+                        createForeignStatus(
+                                status.getId(),
+                                "it runs a release before 0.4.0; upgrade to 0.4.0 first, or stop all nodes"));
+                continue;
+            }
             try {
                 if (status.hasGroup()) {
                     holders.put(
@@ -86,7 +94,10 @@ final class OriginFilter {
                                 self, reference, origin, status.getPhase() == MemberStatus.Phase.RUNNING)) {
                     statuses.put(
                             status.getId(),
-                            createForeignStatus(status.getId(), OriginRule.describeCluster(reference, origin)));
+                            createForeignStatus(
+                                    status.getId(),
+                                    "it holds the data of " + OriginRule.describeCluster(reference, origin)
+                                            + "; check its address, or empty the --data-dir that is wrong"));
                 }
             });
         }
@@ -104,7 +115,7 @@ final class OriginFilter {
                                 origin.getGroup().getMembersList().contains(self))
                         .thenComparingInt(
                                 origin -> Collections.frequency(logIds, OriginRule.getLogId(origin.getState())))
-                        .thenComparing(GroupOrigin::getGroup, MemberSupervisor.GROUP_ORDER));
+                        .thenComparing(GroupOrigin::getGroup, RecoveryRule.GROUP_ORDER));
     }
 
     /** Each of two concurrent bootstraps draws a cluster id, and one that has not run holds no data. */
@@ -115,8 +126,7 @@ final class OriginFilter {
                 && !RecoveryRule.hasHistory(own);
     }
 
-    private static MemberStatus createForeignStatus(String id, String cluster) {
-        String cause = "it holds the data of " + cluster + "; check its address, or empty the --data-dir that is wrong";
+    private static MemberStatus createForeignStatus(String id, String cause) {
         return MemberStatus.newBuilder()
                 .setId(id)
                 .setForeign(true)

@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.PeerReply;
 import com.dinvale.modelpool.api.proto.PeerRequest;
+import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.Transport;
@@ -105,6 +106,12 @@ public final class PeerNetwork implements AutoCloseable {
             peer.link.send(request.mergeFrom(caller).setCallId(callId).build());
         });
         return reply;
+    }
+
+    /** Sends a request without a body to a member of {@code group}, and waits for the reply. */
+    ByteString callMember(String peerId, PeerRequest.Kind kind, RaftGroupSpec group) {
+        return Futures.awaitResult(sendCall(
+                peerId, PeerRequest.newBuilder().setKind(kind).setGroupId(group.getGroupId()), RAFT.callTimeout()));
     }
 
     @Override

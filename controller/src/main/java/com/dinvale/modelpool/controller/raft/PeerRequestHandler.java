@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.controller.raft;
 
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.proto.EpochPromise;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
@@ -34,7 +35,9 @@ public final class PeerRequestHandler {
                 .recordCall(request.getCallerId(), request.getCallerIncarnation(), System.nanoTime());
         return switch (request.getKind()) {
             case GET_STATUS -> {
-                supervisor.recordCallerGroup(Futures.parseBody(RaftGroupSpec.parser(), request.getBody()));
+                supervisor
+                        .getEpochTracker()
+                        .recordCallerGroup(Futures.parseBody(RaftGroupSpec.parser(), request.getBody()));
                 yield CompletableFuture.completedFuture(supervisor.getStatus().toByteString());
             }
             case REPORT_STOP -> {
@@ -44,6 +47,12 @@ public final class PeerRequestHandler {
                 yield CompletableFuture.completedFuture(ByteString.EMPTY);
             }
             case SUSPEND_MEMBER -> runBlocking(supervisor::suspendMember);
+            case PROMISE_EPOCH ->
+                CompletableFuture.supplyAsync(
+                        () -> supervisor
+                                .promiseEpoch(Futures.parseBody(EpochPromise.parser(), request.getBody()))
+                                .toByteString(),
+                        Thread::startVirtualThread);
             case RESUME_MEMBER -> runBlocking(supervisor::resumeMember);
             case OFFER_ORIGIN ->
                 runBlocking(() -> supervisor.acceptOrigin(Futures.parseBody(GroupOrigin.parser(), request.getBody())));

@@ -9,11 +9,12 @@ import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.OriginRule;
-import com.dinvale.modelpool.core.policy.RecoveryRule;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.recovery.RecoveryRule;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -65,6 +66,9 @@ public final class RaftMember implements AutoCloseable {
     private volatile long lastAppendNanos = System.nanoTime();
     /** A term in which the disk has stalled. This member has ended it, and does not resume it. */
     private volatile long abandonedTerm;
+
+    /** The last log entry at the last {@link #sampleLogEnd}. */
+    private volatile TermIndex logEnd = TermIndex.valueOf(0, 0);
 
     private volatile boolean historyVerified;
     private volatile long verifiedTerm = -1;
@@ -232,16 +236,24 @@ public final class RaftMember implements AutoCloseable {
         return stateMachine.getLastAppliedTermIndex().getIndex();
     }
 
+    /** Lets the status show entries that are not applied, for lack of a leader. Takes the lock of the log. */
+    void sampleLogEnd() {
+        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        if (lastEntry != null) {
+            logEnd = lastEntry;
+        }
+    }
+
     /** Takes none of Ratis's locks, so that it can run on the peer loop. */
     MemberStatus.Builder createStatus() {
         String leaderId = getLeaderId();
-        TermIndex applied = stateMachine.getLastAppliedTermIndex();
+        TermIndex lastEntry = Collections.max(List.of(stateMachine.getLastAppliedTermIndex(), logEnd));
         long term = division.getInfo().getCurrentTerm();
         return MemberStatus.newBuilder()
                 .setPhase(MemberStatus.Phase.RUNNING)
                 .setGroup(group)
-                .setLastTerm(applied.getTerm())
-                .setLastIndex(Math.max(0, applied.getIndex()))
+                .setLastTerm(lastEntry.getTerm())
+                .setLastIndex(lastEntry.getIndex())
                 .setCurrentTerm(term)
                 .setHistoryVerified(historyVerified)
                 .setTermVerified(verifiedTerm == term)
@@ -298,9 +310,7 @@ public final class RaftMember implements AutoCloseable {
 
     /** Completes if a majority has kept running since its history was verified, so that it cannot have old disks. */
     public CompletableFuture<Void> confirmHistory(long term) {
-        return confirmMajority(
-                term,
-                status -> RecoveryRule.isMemberVerified(status, createStatus().build()));
+        return confirmMajority(term, MemberStatus::getHistoryVerified);
     }
 
     /** Records that the leader of {@code term} has every acknowledged change. */

@@ -8,6 +8,7 @@ import com.dinvale.modelpool.core.lease.GatewayMembers;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,9 +22,10 @@ public record GatewayPoll(List<Policy> policies, List<Answer> answers) {
     /**
      * A version that a gateway or worker holds.
      *
-     * @param caughtUp the node is a gateway that knows every fenced revision that it has helped to fence
+     * @param stateful the node is a gateway that knows every fenced revision that it has helped to fence, from its own disk
+     *     or because it has caught up
      */
-    public record Answer(String nodeId, PolicyVersion version, boolean caughtUp) {}
+    public record Answer(String nodeId, PolicyVersion version, boolean stateful) {}
 
     /** Returns the policies of {@code clusterId}, the highest revision first. Several mean that its history has forked. */
     public List<Policy> listPolicies(String clusterId) {
@@ -66,15 +68,34 @@ public record GatewayPoll(List<Policy> policies, List<Answer> answers) {
     }
 
     /** Returns the voting gateways of {@code policy} that have not confirmed that they know nothing newer. */
-    public List<String> listMissingIds(Policy policy) {
+    private List<String> listMissingIds(Policy policy) {
         Set<String> confirmedIds = streamAnswers(policy.getClusterId())
-                .filter(answer -> answer.caughtUp() && PolicyLineage.hasAncestor(policy, answer.version()))
+                .filter(answer -> answer.stateful() && PolicyLineage.hasAncestor(policy, answer.version()))
                 .map(Answer::nodeId)
                 .collect(Collectors.toSet());
         return GatewayMembers.listVoters(policy.getGatewaysList()).stream()
                 .map(GatewayMember::getId)
                 .filter(id -> !confirmedIds.contains(id))
                 .toList();
+    }
+
+    /** Says, for the operator, why each of the gateways that do not confirm {@code policy} does not. */
+    public String describeMissingGateways(Policy policy) {
+        Set<String> answeringIds = answers.stream().map(Answer::nodeId).collect(Collectors.toSet());
+        List<String> divergentIds = listDivergentIds(policy);
+        return listMissingIds(policy).stream()
+                .collect(Collectors.groupingBy(
+                        id -> !answeringIds.contains(id)
+                                ? "no answer from "
+                                : divergentIds.contains(id)
+                                        ? "other changes on "
+                                        : "a restart with an empty or copied --data-dir of ",
+                        TreeMap::new,
+                        Collectors.toList()))
+                .entrySet()
+                .stream()
+                .map(entry -> entry.getKey() + entry.getValue())
+                .collect(Collectors.joining("; "));
     }
 
     /**

@@ -61,15 +61,20 @@ public final class OriginRule {
     private static boolean continuesRestore(GroupOrigin later, GroupOrigin earlier) {
         List<LineageSegment> lineage = later.getState().getPolicy().getLineageList();
         // The lineage keeps only its latest segments.
-        long firstKnownRevision = lineage.isEmpty() || lineage.getFirst().getForced()
+        long firstKnownRevision = lineage.isEmpty() || isForcedByOperator(lineage.getFirst())
                 ? 0
                 : lineage.getFirst().getFirstRevision();
         return later.getReplacedGroupIdsList().contains(earlier.getGroup().getGroupId())
                 || earlier.getState().getPolicy().getLineageList().reversed().stream()
-                        .filter(LineageSegment::getForced)
+                        .filter(OriginRule::isForcedByOperator)
                         .limit(1)
                         .allMatch(restore ->
                                 lineage.contains(restore) || restore.getFirstRevision() < firstKnownRevision);
+    }
+
+    /** The promises order the witnessed epochs, so a later one always supersedes an earlier one. */
+    private static boolean isForcedByOperator(LineageSegment segment) {
+        return segment.getForced() && !segment.getWitnessed();
     }
 
     /** Describes, for the operator, the cluster of {@code other} as seen from {@code own}. */

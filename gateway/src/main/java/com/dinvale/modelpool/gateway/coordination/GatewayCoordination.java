@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.DemandReport;
+import com.dinvale.modelpool.api.proto.EpochPromise;
 import com.dinvale.modelpool.api.proto.GatewayDirectory;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.GatewaySpec;
@@ -20,6 +21,7 @@ import com.dinvale.modelpool.core.gateway.GatewayCore;
 import com.dinvale.modelpool.core.gateway.SlowGatewayDetector;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import com.dinvale.modelpool.core.quota.QuotaManager;
+import com.dinvale.modelpool.core.recovery.EpochPromises;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
 import com.dinvale.modelpool.gateway.backend.ByteBufPayloads;
 import com.dinvale.modelpool.gateway.backend.RoutingBackend;
@@ -297,12 +299,15 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     }
 
     private final class LeaderListener implements LeaderLink.Listener {
+        private EpochPromise promise = store.getInitialPromise();
+
         @Override
         public NodeHello createHello() {
             return hello.toBuilder()
                     .setClusterId(getPolicy().getPolicy().getClusterId())
                     .setCaughtUp(coordinator.isCaughtUp())
                     .setResumed(coordinator.isResumed())
+                    .setPromise(promise)
                     .setPolicyVersion(PolicyLineage.getVersion(coordinator.getNewestPolicy()))
                     .build();
         }
@@ -315,6 +320,23 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         @Override
         public Policy getWholePolicy() {
             return coordinator.getNewestPolicy();
+        }
+
+        @Override
+        public void storePromise(EpochPromise request, Runnable callback) {
+            store.storePromise(
+                    request,
+                    stored -> loop.execute(() -> {
+                        promise = stored;
+                        // No hello may show the promise while an earlier epoch can still get a confirmation.
+                        leaderLink.checkLeader();
+                        callback.run();
+                    }));
+        }
+
+        @Override
+        public boolean acceptsLeader(Welcome welcome) {
+            return EpochPromises.acceptsLeader(promise, welcome.getClusterId(), welcome.getTerm());
         }
 
         @Override

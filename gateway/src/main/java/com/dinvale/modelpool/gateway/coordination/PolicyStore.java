@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.StateFiles;
+import com.dinvale.modelpool.api.proto.EpochPromise;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.lease.StoredPolicy;
+import com.dinvale.modelpool.core.recovery.EpochPromises;
 import com.google.protobuf.Int64Value;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,12 +26,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A gateway's policy on its disk, which a thread of its own writes. The file {@code resumable} names the inode of a
+ * A gateway's policy and promise on its disk, which a thread of its own writes. The file {@code resumable} names the inode of a
  * resumable {@code policy}, so a copy of either file, such as one from a backup, is not resumable.
  */
 final class PolicyStore implements AutoCloseable {
@@ -40,7 +43,9 @@ final class PolicyStore implements AutoCloseable {
     private final DirectorySync directorySync;
     private final Path policyFile;
     private final Path resumableFile;
+    private final Path promiseFile;
     private final StoredPolicy initialPolicy;
+    private final EpochPromise initialPromise;
     private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("policy-store").daemon().factory());
     private @Nullable FileChannel lockChannel;
@@ -49,6 +54,7 @@ final class PolicyStore implements AutoCloseable {
     private @Nullable SecureDirectoryStream<Path> lockedDirectory;
 
     // Confined to the writer.
+    private EpochPromise promise;
     private @Nullable Future<?> retry;
     private boolean failing;
     private boolean deletionUnsynced;
@@ -68,7 +74,43 @@ final class PolicyStore implements AutoCloseable {
         this.directory = directory;
         policyFile = directory.resolve("policy");
         resumableFile = directory.resolve("resumable");
-        initialPolicy = readPolicy(lockDirectory());
+        promiseFile = directory.resolve("promise");
+        StoredPolicy stored = readPolicy(lockDirectory());
+        promise = EpochPromise.getDefaultInstance();
+        try {
+            promise = StateFiles.readMessage(promiseFile, EpochPromise.parser());
+        } catch (NoSuchFileException e) {
+            LOG.debug("{} has no promise", directory);
+        } catch (IOException e) {
+            // A gateway that may have forgotten a promise must not pass for one with its own disk.
+            LOG.warn("cannot read the promise in {}: {}", directory, e.toString());
+            stored = new StoredPolicy(stored.storageId(), stored.policy(), false);
+        }
+        initialPolicy = stored;
+        initialPromise = promise;
+    }
+
+    EpochPromise getInitialPromise() {
+        return initialPromise;
+    }
+
+    /** Writes {@code request} if the stored promise allows it, and gives {@code callback} the promise that is stored then. */
+    void storePromise(EpochPromise request, Consumer<EpochPromise> callback) {
+        writer.execute(() -> {
+            try {
+                if (!request.equals(promise) && EpochPromises.acceptsRequest(promise, request)) {
+                    checkDirectory();
+                    StateFiles.writeMessage(promiseFile, request);
+                    checkDirectory();
+                    promise = request;
+                    LOG.info("promised epoch {}; leaders of earlier epochs are refused", request.getEpoch());
+                }
+            } catch (IOException e) {
+                LOG.error(
+                        "cannot store the promise of epoch {} in {}: {}", request.getEpoch(), directory, e.toString());
+            }
+            callback.accept(promise);
+        });
     }
 
     StoredPolicy getInitialPolicy() {

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.EpochPromise;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Policy;
@@ -70,10 +71,20 @@ public final class LeaderLink implements AutoCloseable {
             return Policy.getDefaultInstance();
         }
 
+        /** Stores {@code request} if it may, and then runs {@code callback} on the event loop. Only a gateway is asked. */
+        default void storePromise(EpochPromise request, Runnable callback) {
+            callback.run();
+        }
+
+        /** Returns false if a stored promise forbids a session with the sender of {@code welcome}. */
+        default boolean acceptsLeader(Welcome welcome) {
+            return true;
+        }
+
         /** A session has begun. The leader knows only the hello, so the node sends its whole state. */
         void onWelcome(Welcome welcome);
 
-        /** Receives every message with a body, other than a welcome, a redirect or a policy request. */
+        /** Receives every message with a body, other than a welcome, a redirect or a request for a policy or promise. */
         void onLeaderMessage(ControllerMessage message);
 
         default void onLeaderLost() {}
@@ -133,6 +144,13 @@ public final class LeaderLink implements AutoCloseable {
         return true;
     }
 
+    /** Ends the session with the leader, unless the listener still accepts it. */
+    public void checkLeader() {
+        if (session != null && session.welcomed && !listener.acceptsLeader(session.welcome)) {
+            session.endSession(null, "a later epoch has been promised");
+        }
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -178,6 +196,7 @@ public final class LeaderLink implements AutoCloseable {
         private final Address address;
         private @Nullable Link<NodeMessage> link;
         private boolean welcomed;
+        private Welcome welcome = Welcome.getDefaultInstance();
         private boolean handshakeFailed;
         private boolean ended;
         private long helloRevision;
@@ -215,31 +234,48 @@ public final class LeaderLink implements AutoCloseable {
                 return;
             }
             link = opened;
-            helloRevision = listener.getPolicyRevision();
             failedDialCount = 0;
             heardNanos = clock.getNanos();
-            opened.send(NodeMessage.newBuilder()
-                    .setHello(listener.createHello())
-                    .setPolicyRevision(listener.getPolicyRevision())
-                    .build());
+            sendHello();
+        }
+
+        private void sendHello() {
+            if (link != null && !ended) {
+                helloRevision = listener.getPolicyRevision();
+                link.send(NodeMessage.newBuilder()
+                        .setHello(listener.createHello())
+                        .setPolicyRevision(helloRevision)
+                        .build());
+            }
+        }
+
+        private void beginSession() {
+            if (!listener.acceptsLeader(welcome)) {
+                endSession(null, "a later epoch has been promised");
+                return;
+            }
+            endOtherSessions();
+            welcomed = true;
+            failedDialCount = 0;
+            backoffExponent = 0;
+            recordMembers(welcome.getControllerAddressesList());
+            LOG.info("connected to leader {} in term {}", welcome.getLeaderId(), welcome.getTerm());
+            listener.onWelcome(welcome);
         }
 
         @Override
         public void onMessage(ControllerMessage message, ByteBuf payload) {
+            if (ended) {
+                // Such as the policy that follows a refused welcome.
+                return;
+            }
             heardNanos = clock.getNanos();
             switch (message.getBodyCase()) {
                 case WELCOME -> {
-                    endOtherSessions();
-                    welcomed = true;
-                    failedDialCount = 0;
-                    backoffExponent = 0;
-                    recordMembers(message.getWelcome().getControllerAddressesList());
-                    LOG.info(
-                            "connected to leader {} in term {}",
-                            message.getWelcome().getLeaderId(),
-                            message.getWelcome().getTerm());
-                    listener.onWelcome(message.getWelcome());
+                    welcome = message.getWelcome();
+                    beginSession();
                 }
+                case PROMISE_REQUEST -> listener.storePromise(message.getPromiseRequest(), this::sendHello);
                 case REDIRECT -> followRedirect(message.getRedirect());
                 case POLICY_REQUEST -> sendPolicy();
                 case BODY_NOT_SET -> {}

@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.core.policy;
+package com.dinvale.modelpool.core.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,8 +6,7 @@ import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.MemberStatus.Phase;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
-import com.dinvale.modelpool.core.policy.RecoveryRule.Action;
-import com.dinvale.modelpool.testing.ExpectedFailure;
+import com.dinvale.modelpool.core.recovery.RecoveryRule.Action;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -185,22 +184,6 @@ class RecoveryRuleTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "restart-waits-for-absent-member.md", message = "decision beside an absent member")
-    void restartedMemberCompletesAMajorityWhileAnotherIsAbsent() {
-        RaftGroupSpec group = createGroup(3);
-        MemberStatus.Builder status = MemberStatus.newBuilder().setGroup(group).setLastTerm(2);
-        Map<String, MemberStatus> statuses = Map.of(
-                "c0",
-                status.setId("c0").build(),
-                "c1",
-                status.setId("c1").setPhase(Phase.RUNNING).build());
-
-        assertThat(RecoveryRule.decideStart("c0", group, Set.of(), statuses).action())
-                .as("decision beside an absent member")
-                .isNotEqualTo(Action.WAIT);
-    }
-
-    @Test
     void newEpochStartsWithoutAMemberThatHasCrashed() {
         RaftGroupSpec group = createGroup(3).toBuilder()
                 .addAllStartTokens(List.of(10L, 11L, 12L))
@@ -255,20 +238,6 @@ class RecoveryRuleTest {
 
         assertWaits("c0", group, Map.of("c0", fresh), "no majority is running");
         assertWaits("c0", group, Map.of("c0", fresh, "c1", empty), "no majority is running");
-    }
-
-    @Test
-    void rollingUpgradeKeepsTheHistoryVerified() {
-        MemberStatus earlier = MemberStatus.newBuilder().setPhase(Phase.RUNNING).build();
-        MemberStatus restarted = earlier.toBuilder().setIncarnation(1).build();
-        MemberStatus joined = restarted.toBuilder()
-                .setHistoryVerified(RecoveryRule.isLeaderVerified(earlier))
-                .build();
-
-        assertThat(RecoveryRule.isMemberVerified(earlier, joined)).isTrue();
-        assertThat(RecoveryRule.isMemberVerified(earlier, restarted)).isFalse();
-        assertThat(RecoveryRule.isMemberVerified(restarted, joined)).isFalse();
-        assertThat(RecoveryRule.isLeaderVerified(restarted)).isFalse();
     }
 
     @Test

@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.core.policy;
+package com.dinvale.modelpool.core.recovery;
 
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import java.util.List;
@@ -30,7 +30,6 @@ public record FailureStop(MemberStatus stopped, long flushedIndex, Map<String, M
                 self,
                 statuses,
                 status -> witnessIds.contains(status.getId())
-                        && status.getIncarnation() != 0
                         && others.values().stream()
                                 .anyMatch(other -> other.getIncarnation() == status.getIncarnation()));
     }

@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.core.policy;
+package com.dinvale.modelpool.core.recovery;
 
 import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.MemberStatus;
@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Lets a controller that has stopped cleanly prove that its disk is current. It reports the disk's fingerprint to its
@@ -63,12 +62,9 @@ public final class StopReports {
         return status.getPhase() == MemberStatus.Phase.RUNNING && RecoveryRule.holdsGroup(status, group);
     }
 
-    /** {@code callerId} is empty for an earlier release, which may be any member. */
     public synchronized void recordCall(String callerId, long incarnation, long nowNanos) {
         callNanosById.put(callerId, nowNanos);
-        if (callerId.isEmpty()) {
-            reportsById.clear();
-        } else if (incarnationsById
+        if (incarnationsById
                 .computeIfAbsent(callerId, _ -> new LinkedHashSet<>())
                 .add(incarnation)) {
             reportsById.computeIfPresent(
@@ -100,7 +96,8 @@ public final class StopReports {
      * other may count on this member to wait.
      */
     public synchronized boolean isCalledOnlyBy(List<String> witnessIds, RaftGroupSpec group, long sinceNanos) {
-        return Stream.concat(Stream.of(""), group.getMembersList().stream().map(ControllerMember::getId))
+        return group.getMembersList().stream()
+                .map(ControllerMember::getId)
                 .filter(id -> !witnessIds.contains(id))
                 .allMatch(id -> callNanosById.getOrDefault(id, sinceNanos - 1) - sinceNanos < 0);
     }

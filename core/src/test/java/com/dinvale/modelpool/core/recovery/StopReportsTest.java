@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.core.policy;
+package com.dinvale.modelpool.core.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,14 +48,6 @@ class StopReportsTest {
         reports.recordCall("a", 3, 0);
 
         assertThat(findWitnesses(3, FINGERPRINT)).isEmpty();
-    }
-
-    @Test
-    void callOfAnEarlierReleaseEndsEveryReport() {
-        reports.recordCall("", 0, 0);
-        reports.recordCall("a", 2, 0);
-
-        assertThat(findWitnesses(2, FINGERPRINT)).isEmpty();
     }
 
     @Test

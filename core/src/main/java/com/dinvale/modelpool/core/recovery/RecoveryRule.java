@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.core.policy;
+package com.dinvale.modelpool.core.recovery;
 
 import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.MemberStatus;
@@ -32,14 +32,28 @@ import org.jspecify.annotations.Nullable;
  * starts without the absent ones, like one that resumes from a pause. So the second way waits until no member is fresh.
  *
  * <p>A member that cannot use its disk is passed over, unless its log is known to be newer than all others.
+ *
+ * <p>Where this rule waits, {@link WitnessRecovery} may begin a new epoch with the help of the gateways.
  */
 public final class RecoveryRule {
-    public static final String RESTORE_CAUSE = "a forced restore is under way";
+    public static final String RESTORE_CAUSE = "a recovery or a forced restore is under way";
+
+    /** Keeps revisions below 2^53, which JSON readers represent exactly. */
+    public static final long MAX_EPOCH = 8191;
+
+    /** Of two concurrent bootstraps, every member picks the same one. */
+    public static final Comparator<RaftGroupSpec> GROUP_ORDER =
+            Comparator.comparingLong(RaftGroupSpec::getEpoch).thenComparing(RaftGroupSpec::getGroupId);
+
+    /** Of two groups of one epoch, one that has run takes precedence over that of an interrupted restore. */
+    public static final Comparator<MemberStatus> EPOCH_ORDER = Comparator.comparingLong(
+                    (MemberStatus status) -> status.getGroup().getEpoch())
+            .thenComparing(RecoveryRule::hasHistory)
+            .thenComparing(MemberStatus::getGroup, GROUP_ORDER);
 
     public static final Comparator<MemberStatus> LOG_ORDER =
             Comparator.comparingLong(MemberStatus::getLastTerm).thenComparingLong(MemberStatus::getLastIndex);
-    private static final Comparator<MemberStatus> NEWEST_FIRST =
-            LOG_ORDER.reversed().thenComparing(MemberStatus::getId);
+    static final Comparator<MemberStatus> NEWEST_FIRST = LOG_ORDER.reversed().thenComparing(MemberStatus::getId);
 
     private RecoveryRule() {}
 
@@ -102,18 +116,16 @@ public final class RecoveryRule {
         return countRunningMembers(group, statuses) >= getMajority(group);
     }
 
-    /** Returns whether a follower of {@code leader} is verified. One of an earlier release gives leases without any check. */
-    public static boolean isLeaderVerified(MemberStatus leader) {
-        return leader.getTermVerified() || isEarlierRelease(leader);
+    /** Returns the member that leads the latest term of {@code group}, by its own account. */
+    public static @Nullable MemberStatus findLeader(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
+        return statuses.values().stream()
+                .filter(status -> holdsGroup(status, group) && status.getId().equals(status.getLeaderId()))
+                .max(Comparator.comparingLong(MemberStatus::getCurrentTerm))
+                .orElse(null);
     }
 
-    /** Returns whether the running {@code member} counts toward a verified majority of {@code leader}. */
-    public static boolean isMemberVerified(MemberStatus member, MemberStatus leader) {
-        return member.getHistoryVerified() || (isEarlierRelease(member) && leader.getHistoryVerified());
-    }
-
-    private static boolean isEarlierRelease(MemberStatus status) {
-        return status.getIncarnation() == 0;
+    public static boolean isMember(String id, RaftGroupSpec group) {
+        return group.getMembersList().stream().anyMatch(member -> member.getId().equals(id));
     }
 
     /** Returns whether a majority of the group runs, and cannot have returned with old disks. */

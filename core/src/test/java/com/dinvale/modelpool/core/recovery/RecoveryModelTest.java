@@ -1,0 +1,183 @@
+package com.dinvale.modelpool.core.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.core.recovery.RecoveryModel.Budget;
+import com.dinvale.modelpool.core.recovery.RecoveryModel.Defect;
+import com.dinvale.modelpool.core.recovery.RecoveryModel.Gateway;
+import com.dinvale.modelpool.core.recovery.RecoveryModel.Member;
+import com.dinvale.modelpool.core.recovery.RecoveryModel.State;
+import com.dinvale.modelpool.core.recovery.RecoveryModel.Version;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Visits every state of {@link RecoveryModel} within a budget of changes, proposals and old disks. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RecoveryModelTest {
+    private record Edge(@Nullable State previous, String event) {}
+
+    /** {@code violation} is empty, or has the broken invariant and the shortest way to it. */
+    private record Result(Set<State> states, String violation) {}
+
+    private static Result exploreStates(RecoveryModel model) {
+        return exploreStates(model, model::listSuccessors);
+    }
+
+    private static Result exploreStates(RecoveryModel model, BiConsumer<State, BiConsumer<String, State>> events) {
+        State initial = model.createInitialState();
+        Map<State, Edge> edges = new HashMap<>(Map.of(initial, new Edge(null, "start")));
+        Queue<State> queue = new ArrayDeque<>(List.of(initial));
+        for (State state = queue.poll(); state != null; state = queue.poll()) {
+            String violation = model.findViolation(state);
+            if (violation != null) {
+                return new Result(edges.keySet(), violation + formatTrace(edges, state));
+            }
+            State previous = state;
+            events.accept(state, (event, next) -> {
+                if (edges.putIfAbsent(next, new Edge(previous, event)) == null) {
+                    queue.add(next);
+                }
+            });
+        }
+        return new Result(edges.keySet(), "");
+    }
+
+    private static String formatTrace(Map<State, Edge> edges, @Nullable State state) {
+        Edge edge = state == null ? null : edges.get(state);
+        return state == null || edge == null
+                ? ""
+                : formatTrace(edges, edge.previous()) + "\n" + edge.event() + ": " + state.members() + state.gateways();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, 1, 1, 0", "3, 2, 1, 1, 0", "3, 1, 2, 0, 1", "5, 1, 1, 2, 0", "5, 1, 1, 0, 2"})
+    void oldDisksOfOnlyOneRoleLoseNothing(
+            int memberCount, int changeCount, int proposalCount, int oldMemberDiskCount, int oldGatewayDiskCount) {
+        Budget budget = new Budget(changeCount, proposalCount, oldMemberDiskCount, oldGatewayDiskCount);
+
+        Result result = exploreStates(new RecoveryModel(memberCount, Defect.NONE, budget));
+
+        System.out.println(
+                memberCount + " members, " + budget + ": " + result.states().size() + " states");
+        assertThat(result.violation()).isEmpty();
+        assertThat(result.states().stream().anyMatch(state -> state.origins().size() == 1 + proposalCount))
+                .as("some execution completes every recovery")
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "3, GATEWAY_IGNORES_PROMISE, 1, 1, 0, a later epoch lacks",
+        "5, GATEWAY_IGNORES_PROMISE, 1, 1, 0, a later epoch lacks",
+        "3, GATEWAY_HIDES_REVISION, 1, 1, 0, a later epoch lacks",
+        "3, GATEWAY_COUNTS_TWICE, 1, 1, 0, a later epoch lacks",
+        "3, MEMBER_FORGETS_PROMISE, 2, 0, 1, two groups have one epoch",
+        "3, MEMBER_RUNS_AFTER_PROMISE, 1, 0, 0, a later epoch lacks",
+        "3, MEMBER_TRUSTS_ITS_DISK, 0, 1, 0, a running majority lacks",
+        "5, MEMBER_TRUSTS_ITS_DISK, 0, 1, 0, a running majority lacks",
+        // The documented limits: an old disk in each role, and old disks on a majority of the members.
+        "3, NONE, 1, 1, 1, a later epoch lacks",
+        "3, NONE, 0, 2, 0, a running majority lacks"
+    })
+    void checkFindsEachDefectAndEachUnsafeCombination(
+            int memberCount,
+            Defect defect,
+            int proposalCount,
+            int oldMemberDiskCount,
+            int oldGatewayDiskCount,
+            String expectedViolation) {
+        Budget budget = new Budget(1, proposalCount, oldMemberDiskCount, oldGatewayDiskCount);
+
+        assertThat(exploreStates(new RecoveryModel(memberCount, defect, budget)).violation())
+                .startsWith(expectedViolation);
+    }
+
+    /** The power fails in any state, even during a recovery. Any majority of each role returns, with its own disks. */
+    @ParameterizedTest
+    @CsvSource({"3, 1", "5, 1"})
+    void anyMajoritiesRecoverFromAnyPowerCut(int memberCount, int proposalCount) {
+        RecoveryModel model = new RecoveryModel(memberCount, Defect.NONE, new Budget(1, proposalCount, 0, 0));
+        Set<State> restarts = new HashSet<>();
+        Result result = exploreStates(model, (state, sink) -> {
+            model.listSuccessors(state, sink);
+            model.relayVersions(state, sink);
+        });
+        assertThat(result.violation()).isEmpty();
+        for (State state : result.states()) {
+            State stopped = state.replaceMembers(-1, Member::crash)
+                    .replaceGateways(-1, gateway -> new Gateway(gateway.version(), gateway.promise(), 0));
+            for (List<Member> members : listMajorities(stopped.members())) {
+                for (List<Gateway> gateways : listMajorities(stopped.gateways())) {
+                    restarts.add(
+                            new State(members, gateways, state.origins(), state.changes(), new Budget(0, 7, 0, 0)));
+                }
+            }
+        }
+
+        System.out.println(memberCount + " members: " + restarts.size() + " restarts");
+        for (State restart : restarts) {
+            assertThat(canServeAgain(model, restart, memberCount / 2 + 1))
+                    .as("recovery from %s", restart)
+                    .isTrue();
+        }
+    }
+
+    private static <T> Set<List<T>> listMajorities(List<T> nodes) {
+        List<List<T>> subsets = new ArrayList<>();
+        for (int mask = 0; mask < 1 << nodes.size(); mask++) {
+            subsets.add(RecoveryModel.selectElements(nodes, mask));
+        }
+        return subsets.stream()
+                .filter(subset -> 2 * subset.size() > nodes.size())
+                .collect(Collectors.toSet());
+    }
+
+    /** Every node of {@code restart} hears every other one, no message is lost, and no node crashes. */
+    private static boolean canServeAgain(RecoveryModel model, State restart, int majority) {
+        State state = restart;
+        for (int stepCount = 0; stepCount < 20; stepCount++) {
+            Version log = RecoveryModel.findNewestLog(state.members());
+            if (log != null
+                    && RecoveryModel.listRunning(state, log.group).size() >= majority
+                    && state.changes().stream().allMatch(log::includes)
+                    && state.gateways().stream()
+                            .allMatch(gateway -> RecoveryModel.acceptsLeader(gateway, log)
+                                    && RecoveryModel.acceptsVersion(gateway, log))) {
+                return true;
+            }
+            Map<String, State> firstByEvent = new HashMap<>();
+            for (int index = 0; index < state.members().size(); index++) {
+                model.recoverMember(
+                        state,
+                        index,
+                        (1 << state.members().size()) - 1,
+                        (1 << state.gateways().size()) - 1,
+                        firstByEvent::putIfAbsent);
+            }
+            state = Stream.of(
+                            "members promise, and the origin is stored",
+                            "follow",
+                            "START",
+                            "START_AFTER_BARRIER",
+                            "gateways promise")
+                    .filter(firstByEvent::containsKey)
+                    .map(firstByEvent::get)
+                    .findFirst()
+                    .orElse(state);
+        }
+        return false;
+    }
+}
