@@ -197,11 +197,7 @@ final class Leader implements PolicyLog, LeaderHost {
                 + assignment.getEvictionsList().stream()
                         .map(eviction -> eviction.getDigest() + " " + eviction.getCause())
                         .toList());
-        pinnedChecker.checkAssignment(
-                workerId,
-                assignment,
-                state,
-                () -> core.getPlanner().createInspector().listWorkers());
+        pinnedChecker.checkAssignment(workerId, assignment, state, core.getPlanner()::createInspector);
         ControlLink.Session session = sessions.get(workerId);
         if (session != null) {
             sendMessage(

@@ -12,6 +12,8 @@ import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.core.placement.ClusterInspector;
+import com.dinvale.modelpool.core.placement.ModelView;
+import com.dinvale.modelpool.core.placement.state.PlacementThresholds;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.*;
@@ -19,11 +21,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 
 /** Checks P6 for one term: judges each eviction by the reports that the leader had when it sent it. */
 final class PinnedReplicaChecker {
+    private static final long FAILURE_EXPIRY_SECONDS =
+            PlacementThresholds.LOADS.failureExpiryNanos() / PlacementThresholds.SECOND;
+
     private final Map<String, List<ReplicaStatus>> replicasByWorker = new HashMap<>();
 
     /** The changes on each worker's present link that no report reflects yet. */
@@ -65,18 +71,15 @@ final class PinnedReplicaChecker {
         }
     }
 
-    /** {@code workers} gives the leader's view of the workers. */
+    /** {@code inspector} gives the leader's view. */
     void checkAssignment(
-            String workerId,
-            Assignment assignment,
-            ReplicatedState state,
-            Supplier<List<ClusterInspector.WorkerView>> workers) {
+            String workerId, Assignment assignment, ReplicatedState state, Supplier<ClusterInspector> inspector) {
         PolicySnapshot policy = state.policy();
         PendingChanges pending = getPendingChanges(workerId);
         pending.lastSequence = assignment.getSequence();
         for (DesiredReplica replica : assignment.getReplicasList()) {
             if (replica.getReplicaClass() != ReplicaClass.PINNED) {
-                checkUnpin(workerId, replica, state, workers);
+                checkUnpin(workerId, replica, state, inspector);
                 pending.unpinnedVersions.add(new Version(replica.getDigest(), replica.getMemoryBytes()));
             }
         }
@@ -103,12 +106,9 @@ final class PinnedReplicaChecker {
         }
     }
 
-    /** Only a critical reserve may take from another. With several digests or another memory, the replica may be a canary, which is no part of one. */
+    /** Only a critical reserve may take from another, and only if no move helps. With several digests or another memory, the replica may be a canary, which is no part of one. */
     private void checkUnpin(
-            String workerId,
-            DesiredReplica replica,
-            ReplicatedState state,
-            Supplier<List<ClusterInspector.WorkerView>> workers) {
+            String workerId, DesiredReplica replica, ReplicatedState state, Supplier<ClusterInspector> inspector) {
         String digest = replica.getDigest();
         ModelPolicy model = state.policy().findModel(replica.getModel());
         if (model != null
@@ -117,13 +117,84 @@ final class PinnedReplicaChecker {
                         .anyMatch(version -> version.getMemoryBytes() == replica.getMemoryBytes())
                 && isPinned(workerId, new Version(digest, replica.getMemoryBytes()))
                 && countRemainingReplicas(model) <= model.getReserveReplicas()
-                && (model.getPriority() == Priority.CRITICAL
-                        || state.policy().getPolicy().getModelsList().stream()
-                                .filter(other -> other.getPriority() == Priority.CRITICAL)
-                                .allMatch(other -> isReserveWhole(other, workers.get())))) {
+                && !isPreemptionNecessary(workerId, model, state.policy(), inspector.get())) {
             throw new ViolationException(
                     "P6", "the replica of " + digest + " on " + workerId + " is unpinned without a replacement");
         }
+    }
+
+    /**
+     * The simulated operator's changes skip admission, so a pool can lack capacity without a lost worker. A move counts as
+     * feasible if more workers could take the victim than the critical reserves could have booked, and none of its loads fails.
+     */
+    private boolean isPreemptionNecessary(
+            String workerId, ModelPolicy victim, PolicySnapshot policy, ClusterInspector inspector) {
+        List<ClusterInspector.WorkerView> workers = inspector.listWorkers();
+        List<ModelPolicy> incomplete = policy.getPolicy().getModelsList().stream()
+                .filter(model -> model.getPriority() == Priority.CRITICAL && !isReserveWhole(model, workers))
+                .toList();
+        if (victim.getPriority() == Priority.CRITICAL || incomplete.isEmpty()) {
+            return false;
+        }
+        ModelView.Failure failure =
+                Objects.requireNonNull(inspector.findModel(victim.getName())).lastFailure();
+        long destinationCount = listReadyReplicas(workerId).stream()
+                .filter(replica -> replica.getModel().equals(victim.getName()))
+                .limit(1)
+                .flatMap(replica -> workers.stream()
+                        .filter(worker -> !worker.id().equals(workerId) && canHoldReplica(worker, replica)))
+                .count();
+        return (failure != null && failure.ageSeconds() <= FAILURE_EXPIRY_SECONDS)
+                || destinationCount
+                        <= incomplete.stream()
+                                .mapToDouble(model -> countUnplacedParts(model, workers))
+                                .sum();
+    }
+
+    private static List<ReplicaStatus> listPinned(ClusterInspector.WorkerView worker) {
+        return worker.replicas().stream()
+                .filter(replica -> replica.getReplicaClass() == ReplicaClass.PINNED)
+                .toList();
+    }
+
+    private static boolean isUsable(ClusterInspector.WorkerView worker) {
+        return worker.live() && !worker.cordoned() && !worker.terminating() && !worker.impaired();
+    }
+
+    private static boolean canHoldReplica(ClusterInspector.WorkerView worker, ReplicaStatus moved) {
+        List<ReplicaStatus> pinned = listPinned(worker);
+        int sharedSlots = worker.spec().getSlotCount()
+                - pinned.stream().mapToInt(ReplicaStatus::getExclusiveSlots).sum();
+        return isUsable(worker)
+                && pinned.stream().noneMatch(replica -> replica.getModel().equals(moved.getModel()))
+                && pinned.size() < worker.spec().getMaxModels()
+                && pinned.stream().mapToLong(ReplicaStatus::getMemoryBytes).sum() + moved.getMemoryBytes()
+                        <= worker.spec().getMemoryBytes()
+                && sharedSlots > 0
+                && sharedSlots
+                        >= pinned.stream()
+                                        .mapToDouble(ReplicaStatus::getReservedShare)
+                                        .sum()
+                                + moved.getReservedShare();
+    }
+
+    /** Returns the replicas and slots of {@code model} that no usable worker has been assigned, less the one that preempts. */
+    private static double countUnplacedParts(ModelPolicy model, List<ClusterInspector.WorkerView> workers) {
+        List<ReplicaStatus> placed = workers.stream()
+                .filter(PinnedReplicaChecker::isUsable)
+                .flatMap(worker -> listPinned(worker).stream())
+                .filter(replica ->
+                        replica.getModel().equals(model.getName()) && replica.getState() != ReplicaState.DRAINING)
+                .toList();
+        return Math.max(
+                0,
+                Math.max(
+                                model.getReserveReplicas() - placed.size(),
+                                model.getReserveSlots()
+                                        - placed.stream()
+                                                .mapToInt(ReplicaStatus::getExclusiveSlots)
+                                                .sum())
+                        - 1);
     }
 
     /** A terminating worker is about to exit, so its replicas do not count. */

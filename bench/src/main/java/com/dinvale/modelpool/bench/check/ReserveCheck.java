@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.bench.check;
 
+import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.bench.history.Attempt;
 import com.dinvale.modelpool.bench.history.History;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ReplicaStatus;
@@ -11,17 +12,15 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * P6. A pinned replica leaves a healthy worker only if its model keeps its warm set, or a critical reserve that fits
- * nowhere else takes its capacity; no worker holds more than it has room for; and a model that stays within its reserved
- * slots is served, whatever the others do.
+ * P6. A replica on a healthy worker is unpinned or evicted only if its model keeps its warm set, or if workers are lost and
+ * a critical reserve that no move could place takes its capacity; no worker holds more than it has room for; and a model
+ * that stays within its reserved slots is served, whatever the others do.
  */
 final class ReserveCheck extends PromiseCheck {
     /** Random arrivals queue without bound near full utilization, so the reserve is checked up to this. */
@@ -65,17 +64,21 @@ final class ReserveCheck extends PromiseCheck {
                 healthy.add(id);
             }
         });
-        int[] keptCounts = status.countReadyReplicas(workload, healthy::contains);
-        int[] lostCounts = before.countReadyReplicas(workload, id -> !healthy.contains(id));
-        int[] joinedCounts = status.countReadyReplicas(workload, id -> !healthy.contains(id));
-        int[] formerCounts = before.countReadyReplicas(workload, healthy::contains);
+        int[] keptCounts = status.countReplicas(workload, healthy::contains, ReserveCheck::isReadyAndPinned);
+        int[] lostCounts = before.countReplicas(workload, id -> !healthy.contains(id), ReserveCheck::isReadyAndPinned);
+        int[] joinedCounts =
+                status.countReplicas(workload, id -> !healthy.contains(id), ReserveCheck::isReadyAndPinned);
+        int[] formerCounts = before.countReplicas(workload, healthy::contains, ReserveCheck::isReadyAndPinned);
+        // A new leader does not list a worker that was lost before its election.
+        boolean workersLost = healthy.size() < before.workers().size()
+                || faults.getFaults().stream()
+                        .anyMatch(fault -> fault.role() == NodeRole.WORKER
+                                && fault.interval().overlaps(fromMicros, toMicros));
         for (String id : healthy) {
             for (ReplicaStatus replica :
                     Objects.requireNonNull(before.workers().get(id)).replicas()) {
                 int model = workload.findModelIndex(replica.model());
-                if (model < 0
-                        || !replica.hasReadyState()
-                        || !replica.replicaClass().equals("pinned")) {
+                if (model < 0 || !isReadyAndPinned(replica)) {
                     continue;
                 }
                 pinnedObservationCount++;
@@ -85,9 +88,10 @@ final class ReserveCheck extends PromiseCheck {
                         || keptCounts[model] + Math.max(lostCounts[model], joinedCounts[model]) >= minimum;
 
                 if (!warmSetKept
-                        && !isPreempted(model, id, before, status, healthy, formerCounts)
-                        && !hasReadyReplica(
-                                Objects.requireNonNull(status.workers().get(id)), replica.model())
+                        && !isRetained(status, id, replica)
+                        && !(workersLost
+                                && new PreemptionCheck(workload, before, status, healthy)
+                                        .isNecessary(model, id, formerCounts))
                         && policies.isApprovedByNewest(model, replica.digest(), toMicros)) {
                     addViolation(() -> formatText(
                             "%s lost its pinned replica of %s at %.3f s without a fault, which left %d of %d",
@@ -97,67 +101,28 @@ final class ReserveCheck extends PromiseCheck {
         }
         int fromSecond = Math.max(0, history.findSecond(fromMicros));
         int toSecond = Math.max(fromSecond, history.findSecond(toMicros) + 1);
+        int[] readyCounts = status.countReadyReplicas(workload, healthy::contains);
+        int[] formerReadyCounts = before.countReadyReplicas(workload, healthy::contains);
         demandByModel.forEach((model, demand) -> {
-            boolean whole = Math.min(keptCounts[model], formerCounts[model])
+            boolean whole = Math.min(readyCounts[model], formerReadyCounts[model])
                     >= Math.max(1, workload.getModels().get(model).group().minReplicas());
             (whole ? demand.wholeSeconds : demand.shortSeconds).set(fromSecond, toSecond);
         });
     }
 
-    /** Returns whether {@code victim} had to leave worker {@code id} for a short critical reserve that no other worker could hold. */
-    private boolean isPreempted(
-            int victim, String id, StatusView before, StatusView status, Set<String> healthy, int[] formerCounts) {
-        List<Integer> pinned = listPinnedModels(status, id);
-        return !isCritical(victim)
-                && !hasRoom(pinned, victim)
-                && pinned.stream()
-                        .anyMatch(model -> isCritical(model)
-                                && formerCounts[model]
-                                        < workload.getModels()
-                                                .get(model)
-                                                .group()
-                                                .minReplicas()
-                                && !hasReadyReplica(
-                                        Objects.requireNonNull(before.workers().get(id)),
-                                        workload.getModels().get(model).name())
-                                && healthy.stream()
-                                        .map(other -> listPinnedModels(status, other))
-                                        .noneMatch(others -> !others.contains(model) && hasRoom(others, model)));
-    }
-
-    private List<Integer> listPinnedModels(StatusView status, String id) {
+    /** An unpinned canary is no loss, and a sample does not say which of a model's digests is the canary. */
+    private static boolean isRetained(StatusView status, String id, ReplicaStatus former) {
+        boolean hasOtherDigest = status.workers().values().stream()
+                .flatMap(worker -> worker.replicas().stream())
+                .anyMatch(replica -> replica.model().equals(former.model())
+                        && !replica.digest().equals(former.digest()));
         return Objects.requireNonNull(status.workers().get(id)).replicas().stream()
-                .filter(replica -> replica.replicaClass().equals("pinned")
-                        && !List.of("draining", "failed").contains(replica.state()))
-                .map(replica -> workload.findModelIndex(replica.model()))
-                .filter(model -> model >= 0)
-                .toList();
+                .anyMatch(replica -> replica.model().equals(former.model())
+                        && (hasOtherDigest ? replica.hasReadyState() : isReadyAndPinned(replica)));
     }
 
-    /** Returns whether a worker can hold a replica of {@code added} beside {@code pinned}, each with its part of its reserve's slots. */
-    private boolean hasRoom(List<Integer> pinned, int added) {
-        List<Model> models = Stream.concat(pinned.stream(), Stream.of(added))
-                .map(workload.getModels()::get)
-                .toList();
-        double slots = models.stream()
-                .map(Model::group)
-                .mapToDouble(group -> {
-                    double share = group.reserveSlots() / Math.max(1, group.minReplicas());
-                    return group.hasCriticalPriority() ? Math.ceil(share) : share;
-                })
-                .sum();
-        return models.size() <= workload.getScenario().pool().workerMaxModels()
-                && slots <= workload.getScenario().pool().workerSlots()
-                && models.stream().mapToLong(workload::computeMemoryBytes).sum() <= workload.computeWorkerMemoryBytes();
-    }
-
-    private boolean isCritical(int model) {
-        return workload.getModels().get(model).group().hasCriticalPriority();
-    }
-
-    private static boolean hasReadyReplica(WorkerStatus worker, String model) {
-        return worker.replicas().stream()
-                .anyMatch(replica -> replica.hasReadyState() && replica.model().equals(model));
+    private static boolean isReadyAndPinned(ReplicaStatus replica) {
+        return replica.hasReadyState() && replica.replicaClass().equals("pinned");
     }
 
     private void checkRoom(WorkerStatus worker) {

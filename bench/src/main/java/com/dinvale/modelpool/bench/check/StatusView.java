@@ -27,11 +27,16 @@ public record StatusView(StatusSampled sample, Map<String, WorkerStatus> workers
 
     /** Counts ready replicas, by model index, on the live workers that {@code included} accepts. */
     public int[] countReadyReplicas(Workload workload, Predicate<String> included) {
+        return countReplicas(workload, included, ReplicaStatus::hasReadyState);
+    }
+
+    /** Counts the replicas that pass {@code filter} in the same way. */
+    int[] countReplicas(Workload workload, Predicate<String> included, Predicate<ReplicaStatus> filter) {
         int[] counts = new int[workload.getModels().size()];
         for (WorkerStatus worker : workers.values()) {
             if (worker.live() && included.test(worker.id())) {
                 worker.replicas().stream()
-                        .filter(ReplicaStatus::hasReadyState)
+                        .filter(filter)
                         .mapToInt(replica -> workload.findModelIndex(replica.model()))
                         .filter(index -> index >= 0)
                         .forEach(index -> counts[index]++);

@@ -44,7 +44,12 @@ public final class HistoryBuilder {
     private long requestCount;
 
     public HistoryBuilder(Path directory, String name) {
-        Scenario smoke = new Scaling(1, 1, 0, 0).applyTo(ScenarioFile.readScenario("smoke"));
+        this(directory, name, "smoke");
+    }
+
+    /** The first two models of the scenario {@code scenarioPath} take the roles of the receipts and the invoices. */
+    HistoryBuilder(Path directory, String name, String scenarioPath) {
+        Scenario smoke = new Scaling(1, 1, 0, 0).applyTo(ScenarioFile.readScenario(scenarioPath));
         Scenario scenario = new Scenario(
                 name,
                 1,
