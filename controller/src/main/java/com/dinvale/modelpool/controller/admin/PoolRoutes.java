@@ -94,7 +94,7 @@ public final class PoolRoutes {
     }
 
     public void registerRoutes(AdminRoutes routes) {
-        routes.addRoute("GET", "/v1/pool", _ -> getPool());
+        routes.addRoute("GET", "/v1/pool", this::getPool);
         routes.addRoute("GET", "/v1/fence", _ -> {
             long revision = writer.getState().policy().getRevision();
             return writer.awaitAcknowledgement(revision).thenApply(_ -> Map.of("revision", revision));
@@ -130,8 +130,13 @@ public final class PoolRoutes {
     }
 
     /** Waits for the changes that are already decided, so that {@code artifacts gc} misses no approval whose lookup is old. */
-    private CompletableFuture<?> getPool() {
-        return writer.commitChange(Author.SYSTEM, _ -> null)
+    private CompletableFuture<?> getPool(AdminRequest request) {
+        OptionalLong expectedRevision = parseIfMatch(request.ifMatch());
+        return writer.commitChange(Author.SYSTEM, state -> {
+                    expectedRevision.ifPresent(revision -> new ChangeScope.WholePool()
+                            .checkRevision(state.policy(), state.message().getRevocationsList(), revision));
+                    return null;
+                })
                 .thenApplyAsync(
                         state -> new PoolFile(
                                         OptionalLong.of(state.policy().getRevision()),
@@ -200,6 +205,10 @@ public final class PoolRoutes {
 
     private CompletableFuture<?> putModel(AdminRequest request) {
         String name = request.getParameter("name");
+        if (request.ifMatch().equals("*")) {
+            // It asks not to create the model, which an unconditional change would do.
+            throw new InvalidInputException("If-Match is '*'; expected the revision of model '" + name + "'");
+        }
         return replacePool(
                 request,
                 () -> createChange(

@@ -12,6 +12,9 @@ import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.PoolChange.StaleRevisionException;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.core.policy.ReserveCheck;
+import com.dinvale.modelpool.core.rollout.RolloutCommands;
+import com.dinvale.modelpool.core.rollout.RolloutProposal;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,6 +152,41 @@ class ModelRoutesTest implements StateWriter {
                 .containsExactly(5.0, 7.0, 3.0);
         assertStale("PUT", "/v1/pool?merge", "2", formatPool(formatModel("b", 'b', 9)));
         assertStale("PUT", "/v1/pool?merge", "99", formatPool(formatModel("b", 'b', 9)));
+    }
+
+    @Test
+    void staleMergeDoesNotRecreateADeletedModel() {
+        sendRequest("DELETE", "/v1/pool/models/a", "", "");
+
+        assertStale("PUT", "/v1/pool?merge", "2", formatPool(formatModel("a", 'c', 1)));
+        sendRequest("PUT", "/v1/pool?merge", "2", formatPool(formatModel("c", 'd', 1)));
+        sendRequest("PUT", "/v1/pool?merge", "3", formatPool(formatModel("a", 'c', 1)));
+
+        assertThat(state.policy().getPolicy().getModelsList())
+                .extracting(ModelPolicy::getName)
+                .containsExactlyInAnyOrder("a", "b", "c");
+    }
+
+    @Test
+    void wildcardRevisionCreatesNoModel() {
+        assertThatThrownBy(() -> sendRequest("PUT", "/v1/pool/models/c", "*", formatModel("c", 'c', 1)))
+                .hasMessageContaining("If-Match is '*'");
+        assertThat(state.policy().findModel("c")).isNull();
+    }
+
+    @Test
+    void conditionalReadIsStaleAfterAnEditButNotAfterRolloutProgress() {
+        ModelPolicy model = state.policy().findModel("a");
+        state = state.applyCommand(RolloutCommands.createProgressCommand(
+                        List.of(new RolloutProposal(model, RolloutRecords.getRecord(model))),
+                        state.policy(),
+                        state.policy())
+                .build());
+
+        assertThat(sendRequest("GET", "/v1/pool", "2", "").path("revision").asLong())
+                .isEqualTo(3);
+        sendRequest("PUT", "/v1/pool/models/b", "", formatModel("b", 'b', 7));
+        assertStale("GET", "/v1/pool", "2", "");
     }
 
     @Test

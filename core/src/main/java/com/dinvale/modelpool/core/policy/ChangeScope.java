@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.policy;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Revocation;
 import com.dinvale.modelpool.core.policy.PoolChange.StaleRevisionException;
 import com.dinvale.modelpool.core.rollout.RolloutCommands;
 import java.util.HashSet;
@@ -12,7 +13,7 @@ import java.util.Set;
 /** Which models a {@link PoolChange} sets, and so with which other changes it conflicts. */
 public sealed interface ChangeScope {
     /** Throws if a model in this scope has changed since the caller read {@code expectedRevision}. */
-    void checkRevision(PolicySnapshot current, long expectedRevision);
+    void checkRevision(PolicySnapshot current, List<Revocation> revocations, long expectedRevision);
 
     /** Returns the models of {@code current} that are in this scope, and that {@code models} lacks. */
     List<String> listDroppedNames(PolicySnapshot current, List<ModelPolicy> models);
@@ -28,7 +29,7 @@ public sealed interface ChangeScope {
     /** Every model. */
     record WholePool() implements ChangeScope {
         @Override
-        public void checkRevision(PolicySnapshot current, long expectedRevision) {
+        public void checkRevision(PolicySnapshot current, List<Revocation> revocations, long expectedRevision) {
             // The progress of a rollout is in no pool file, so it conflicts with no edit.
             if (expectedRevision > current.getRevision()
                     || expectedRevision < RolloutCommands.getLastEditedRevision(current.getPolicy())) {
@@ -55,7 +56,7 @@ public sealed interface ChangeScope {
     /** The models of a file. Its revision is the pool's, and later changes of other models do not matter. */
     record Merge(List<String> names) implements ChangeScope {
         @Override
-        public void checkRevision(PolicySnapshot current, long expectedRevision) {
+        public void checkRevision(PolicySnapshot current, List<Revocation> revocations, long expectedRevision) {
             if (expectedRevision > current.getRevision()) {
                 throw createStaleFailure(current, expectedRevision);
             }
@@ -69,6 +70,17 @@ public sealed interface ChangeScope {
                                 > expectedRevision) {
                     throw new StaleRevisionException("revision is " + expectedRevision + ", but models[" + name
                             + "] may have changed since; get the pool again and repeat the edit");
+                }
+            }
+            // A deleted model has no revision, but its deletion has revoked its digests.
+            Set<String> mergedNames = Set.copyOf(names);
+            for (Revocation revocation : revocations) {
+                if (revocation.getRevision() > expectedRevision
+                        && mergedNames.contains(revocation.getModel())
+                        && current.findModel(revocation.getModel()) == null) {
+                    throw new StaleRevisionException(
+                            "revision is " + expectedRevision + ", but models[" + revocation.getModel()
+                                    + "] has been deleted since; get the pool again and repeat the edit");
                 }
             }
         }
@@ -87,7 +99,7 @@ public sealed interface ChangeScope {
     /** One model, which the change sets or removes. Its revision is the model's own, and 0 if there is no such model. */
     record SingleModel(String name) implements ChangeScope {
         @Override
-        public void checkRevision(PolicySnapshot current, long expectedRevision) {
+        public void checkRevision(PolicySnapshot current, List<Revocation> revocations, long expectedRevision) {
             ModelPolicy model = current.findModel(name);
             if (expectedRevision != (model == null ? 0 : ModelEntry.getRevision(model))) {
                 throw new StaleRevisionException("revision is " + expectedRevision + ", but "

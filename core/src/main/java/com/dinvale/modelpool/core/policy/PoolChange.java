@@ -49,7 +49,7 @@ public record PoolChange(
 
     /** Makes the checks that protect the pool from a stale file. They need neither the store nor the workers. */
     public void checkPreconditions(PolicySnapshot current, List<Revocation> revocations) {
-        expectedRevision.ifPresent(revision -> scope.checkRevision(current, revision));
+        expectedRevision.ifPresent(revision -> scope.checkRevision(current, revocations, revision));
         List<String> dropped = scope.listDroppedNames(current, models);
         if (!prune && !dropped.isEmpty()) {
             throw new ChangeRefusedException("models lacks " + dropped.size() + " of the pool's models ("
