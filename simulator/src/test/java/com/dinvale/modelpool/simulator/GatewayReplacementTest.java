@@ -47,6 +47,25 @@ class GatewayReplacementTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void nextGatewayMayBeLostAsSoonAsTheSuccessorShowsAsVoting(int gatewayCount) {
+        run.startPool(gatewayCount);
+        for (int index = 0; index < 5; index++) {
+            world.gateways.removeFirst().killProcess();
+            GatewayNode successor = world.addGateway();
+            successor.startProcess();
+            long endNanos = world.getNanos() + 5 * SECOND;
+            while (getLeader().listGateways().stream()
+                    .noneMatch(state -> state.member().getId().equals(successor.id)
+                            && !state.member().getNonvoting())) {
+                assertThat(world.getNanos()).isLessThan(endNanos);
+                world.time.advanceBy(MILLISECOND);
+            }
+        }
+        assertThat(revokeWithin(200 * MILLISECOND)).isTrue();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void gatewaysThatAreLostSlowlyNeedNoReplacement(int gatewayCount) {
         run.startPool(gatewayCount);

@@ -142,16 +142,23 @@ public final class LeaseAuthority {
         registry.recordHello(hello);
     }
 
-    /** Returns the registered gateways, and those whose removal is not fenced yet. */
+    /**
+     * Returns the registered gateways, and those whose removal is not fenced yet. A new vote and its share show only once they
+     * are fenced, because the pool may not survive the loss of another gateway earlier.
+     */
     public List<GatewayState> listGateways() {
         Policy policy = log.getPolicy();
+        boolean pending = RevocationFence.isGatewayChangePending(policy, log.getFencedRevision());
+        List<GatewayMember> previousVoters = GatewayMembers.listVoters(policy.getPreviousGatewaysList());
         List<GatewayMember> members = new ArrayList<>();
         for (GatewayMember member : RevocationFence.listUnfencedMembers(policy, log.getFencedRevision())) {
             if (!GatewayMembers.containsGateway(members, member)) {
-                members.add(
-                        registry.isDisputed(member)
-                                ? member.toBuilder().setDeclaredStopped(false).build()
-                                : member);
+                GatewayMember.Builder shown = member.toBuilder();
+                shown.setDeclaredStopped(member.getDeclaredStopped() && !registry.isDisputed(member));
+                if (pending && !GatewayMembers.containsGateway(previousVoters, member)) {
+                    shown.setNonvoting(true).setQuotaSuspended(true);
+                }
+                members.add(shown.build());
             }
         }
         return members.stream()
