@@ -296,6 +296,7 @@ final class ModelRoute<P> {
                 replicas.getRoutableCount() + ejectedCount,
                 ejectedCount,
                 occupancy.getCallCount(),
-                countWaitingCalls());
+                countWaitingCalls(),
+                servingQueue.admission.getConcurrencyLimit());
     }
 }

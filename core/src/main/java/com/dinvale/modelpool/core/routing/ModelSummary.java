@@ -5,6 +5,7 @@ package com.dinvale.modelpool.core.routing;
  *
  * @param activeCount admitted requests that have no reply yet
  * @param waitingCount those of them that wait at the gateway
+ * @param concurrencyLimit the attempts in flight that the workers' CPU time allows; 0 if it allows any number
  */
 public record ModelSummary(
         String model,
@@ -12,4 +13,5 @@ public record ModelSummary(
         int readyReplicaCount,
         int ejectedReplicaCount,
         int activeCount,
-        int waitingCount) {}
+        int waitingCount,
+        int concurrencyLimit) {}

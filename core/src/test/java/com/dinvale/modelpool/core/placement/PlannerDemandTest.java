@@ -96,6 +96,28 @@ class PlannerDemandTest {
     }
 
     @Test
+    void workersThatAreShortOfCpuLoadOnlyReservesAndFirstReplicas() {
+        startPool(10, 3, createModel("surging", Priority.BULK).setReserveReplicas(1));
+        pool.workersById.values().forEach(worker -> worker.setShortOfCpu(true));
+        pool.advanceSeconds(1);
+
+        pool.ratesByModel.put("surging", 100.0);
+        pool.addModels(
+                createModel("reserved", Priority.STANDARD).setReserveReplicas(2).setStandbyReplicas(3),
+                createModel("cold", Priority.STANDARD));
+        reportDemand(ModelDemand.newBuilder().setModel("cold").setOfferedCount(1));
+        pool.advanceSeconds(10);
+        assertThat(pool.listHolders("surging")).hasSize(1);
+        assertThat(pool.listHolders("reserved")).hasSize(2);
+        assertThat(pool.listHolders("cold")).hasSize(1);
+
+        pool.workersById.values().forEach(worker -> worker.setShortOfCpu(false));
+        pool.advanceSeconds(10);
+        assertThat(pool.listHolders("surging")).hasSizeGreaterThan(4);
+        assertThat(pool.listHolders("reserved")).hasSize(5);
+    }
+
+    @Test
     void operatorsSeeServiceTimesAndTheSlotsThatThePoolNeeds() {
         startPool(
                 10,

@@ -71,6 +71,10 @@ final class SimulatedWorker {
     private final List<ReplicaHost.Events> readyProcesses = new ArrayList<>();
     private final double slowdown;
     private int loadingCount;
+
+    /** Is added to every report. */
+    private boolean shortOfCpu;
+
     private boolean paused;
     private boolean killed;
     private int session;
@@ -89,6 +93,11 @@ final class SimulatedWorker {
 
     boolean isRunning() {
         return !paused && !killed;
+    }
+
+    void setShortOfCpu(boolean value) {
+        shortOfCpu = value;
+        core.onLeaderWelcome();
     }
 
     boolean isKilled() {
@@ -193,7 +202,8 @@ final class SimulatedWorker {
         report.getFailuresList().stream()
                 .filter(failure -> failure.getKind() == ReplicaFailure.Kind.REJECTED)
                 .forEach(failure -> pool.rejections.add(id + " " + failure.getModel() + ": " + failure.getMessage()));
-        return sendMessage(NodeMessage.newBuilder().setWorkerReport(report));
+        return sendMessage(
+                NodeMessage.newBuilder().setWorkerReport(report.toBuilder().setShortOfCpu(shortOfCpu)));
     }
 
     private void sendTrackerRequest(TrackerRequest.Builder request) {

@@ -36,6 +36,24 @@ class AdmissionTest {
     }
 
     @Test
+    void clientWithManyShortRequestsInFlightIsNotRefused() {
+        pool.addModel("model", Priority.STANDARD, 10_000);
+        pool.addWorker(4).addReplica("model", 0, 0, () -> MILLISECOND);
+        pool.clock.advanceBy(MILLISECOND);
+        List<Request> pending = new ArrayList<>();
+
+        for (int tick = 0; tick < 8000; tick++) {
+            pending.removeIf(Request::hasResult);
+            while (pending.size() < 64) {
+                pending.add(pool.sendRequest(0, "model"));
+            }
+            pool.clock.advanceBy(MILLISECOND);
+        }
+
+        assertThat(pending).allMatch(request -> request.failure == null);
+    }
+
+    @Test
     void refusalsHaveDistinctReasonsAndExecuteNothing() {
         pool.addModel("model", Priority.STANDARD, 1000);
         pool.addModel("unloaded", Priority.CRITICAL, 180);

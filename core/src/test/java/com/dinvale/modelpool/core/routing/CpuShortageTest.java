@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -192,6 +193,28 @@ class CpuShortageTest {
                 .noneMatch(ModelDemand::getCpuLimited);
         assertThat(host.pool.workers)
                 .noneMatch(worker -> worker.endpoint.getCpuPressure().takeShortage());
+    }
+
+    @Test
+    void largeWorkersThatWereSlowAreUsedWhileTheOthersAreFull() {
+        VirtualPool pool = new VirtualPool(1, true, 6);
+        pool.addModel("bulk", Priority.BULK, 2000);
+        List<VirtualPool.ModelProcess> processes = IntStream.range(0, 14)
+                .mapToObj(_ -> pool.addWorker(8).addReplica("bulk", 0, 0, () -> 100 * MILLISECOND))
+                .toList();
+        VirtualTraffic traffic = new VirtualTraffic(pool, "bulk", 1500, 4, 0);
+        pool.clock.advanceBy(3 * SECOND);
+
+        for (VirtualPool.ModelProcess process : processes.subList(0, 6)) {
+            process.slowdown = 3;
+            process.cpuShare = 1 / 3.0;
+            pool.clock.advanceBy(SECOND / 2);
+            process.slowdown = 1;
+            process.cpuShare = 1;
+        }
+        pool.clock.advanceBy(2 * SECOND);
+
+        assertThat(traffic.getGoodput(6.5, 8)).isGreaterThan(0.95 * 14 * 8 / 0.1);
     }
 
     @Test

@@ -55,6 +55,10 @@ record ModelMetric(String name, String type, String help, SeriesWriter writer) {
                     Series::writeDigestDurations),
             createGauge("ready_replicas", "Ready, approved replicas", ModelSummary::readyReplicaCount),
             createGauge("ejected_replicas", "Ready replicas out of routing", ModelSummary::ejectedReplicaCount),
+            createGauge(
+                    "concurrency_limit",
+                    "Attempts in flight that the workers' CPU time allows; 0 for any number",
+                    ModelSummary::concurrencyLimit),
             createGauge("active_requests", "Admitted requests without a reply", ModelSummary::activeCount),
             createGauge("waiting_requests", "Requests that wait for a replica", ModelSummary::waitingCount));
 

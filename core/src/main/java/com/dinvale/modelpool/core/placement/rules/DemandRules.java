@@ -84,7 +84,9 @@ public final class DemandRules {
         WorkerSearch search = new WorkerSearch(state, request, 0);
         boolean covered = search.placeReplicas(shortfall, Integer.MAX_VALUE).isCovered();
         if (!covered && loadLimit > 0) {
-            search = new WorkerSearch(state, request, loadLimit);
+            // Where requests wait for a CPU, a further replica adds no capacity, and its load takes some.
+            boolean cold = state.getReplicas(model).isEmpty();
+            search = new WorkerSearch(state, request, loadLimit, worker -> cold || !worker.isShortOfCpu());
             covered = search.placeReplicas(shortfall, Integer.MAX_VALUE).isCovered();
         }
         // A queued model at the head of the queue stays there until a replica can be evicted.

@@ -107,9 +107,11 @@ public final class CapacityAdmission {
                 : Math.max(
                         estimateGatewayWaitNanos(nowNanos), concurrency.estimateWaitNanos(waitingCount.getAsInt() + 1));
         congestedNanos = waitNanos > executionNanos ? nowNanos : congestedNanos;
+        // However many requests it holds, a backlog that short delays none of them noticeably.
+        boolean negligible = waitNanos < model.getPolicy().getDeadlineNanos() / THRESHOLDS.negligibleWaitDivisor();
         updateOverload(shallow, nowNanos);
         if ((!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * THRESHOLDS.maxWaitShare()))
-                || (overloaded && !shallow)) {
+                || (overloaded && !shallow && !negligible)) {
             lastRefusalNanos = nowNanos;
             return refuse("has " + replicas.countReplicas(queueDigest) + " ready replicas, "
                     + (isCpuLimited() ? "whose workers lack CPU time" : "all busy") + "; the expected wait is "
@@ -121,6 +123,11 @@ public final class CapacityAdmission {
     /** Whether the workers' CPUs allow a further attempt. */
     public boolean allowsAttempt(long nowNanos) {
         return !isCpuLimited() || concurrency.allowsAttempt(replicas.countInFlight(queueDigest), nowNanos);
+    }
+
+    /** Returns 0 if there is none. */
+    public int getConcurrencyLimit() {
+        return concurrency.getLimit();
     }
 
     public boolean isCpuLimited() {

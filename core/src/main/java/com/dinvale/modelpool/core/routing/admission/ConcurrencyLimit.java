@@ -43,6 +43,11 @@ final class ConcurrencyLimit {
         sampleNanos = model.gateway.scheduler.getNanos();
     }
 
+    /** Returns 0 if there is none. */
+    int getLimit() {
+        return isActive() ? (int) limit : 0;
+    }
+
     boolean isActive() {
         return limit != Double.POSITIVE_INFINITY;
     }

@@ -96,7 +96,11 @@ sealed class BacklogStrategy implements DispatchStrategy permits SubsetStrategy 
         int slotCount = replica.getSlotCount();
         int position =
                 Math.max(0, replica.getInFlightCount() + estimateForeignCount(replica, nowNanos) + 1 - slotCount);
-        long waitNanos = position * model.getExecutionNanos() / slotCount + replica.getPenaltyNanos();
+        // With a larger penalty, a slow replica would stay idle while requests are refused for the others' full queues.
+        long penaltyNanos = Math.min(
+                replica.getPenaltyNanos(),
+                Target.getShallowPosition(slotCount) * model.getExecutionNanos() / slotCount);
+        long waitNanos = position * model.getExecutionNanos() / slotCount + penaltyNanos;
         return new Target(replica, DispatchMode.QUEUE, position, waitNanos, 0, 0);
     }
 

@@ -23,7 +23,13 @@ public record Target(
     boolean isShallow(int replicaCount) {
         return queuePosition
                 <= Math.max(
-                        (replica.getSlotCount() + 1) / 2 + 1, THRESHOLDS.minPoolCount() / Math.max(1, replicaCount));
+                        getShallowPosition(replica.getSlotCount()),
+                        THRESHOLDS.minPoolCount() / Math.max(1, replicaCount));
+    }
+
+    /** Returns the queue position that is shallow however many replicas there are. */
+    static int getShallowPosition(int slotCount) {
+        return (slotCount + 1) / 2 + 1;
     }
 
     /** Prefers a replica that is not suspect, then the shorter wait, then {@code second}. */
