@@ -9,7 +9,10 @@ runs). With an intact manifest the model serves.
 **Cause:** The approval records the hash of the damaged manifest. Only the bundled store has the
 checksum of [an earlier fix](damaged-artifact-approved.md); `S3Store.findArtifact` has none.
 
-**Fix:** none; the bug is open, and no fix was attempted. Proposed: write and check the checksum
-in S3 too, and have `artifacts verify` compare the manifest with the approved hash.
+**Fix:** The marker that each push and approval writes now holds the manifest's SHA-256. If the two differ, the lookup computes the
+manifest from the content, and replaces a damaged one. An object of its own for the checksum would have needed another
+permission for the controllers, and another step in each deletion.
 
-**Test:** none in the repository.
+**Cost:** The first approval of an artifact that an earlier release pushed reads all of it.
+
+**Test:** `S3StoreTest.damagedManifestIsRebuiltBeforeItsApproval`.

@@ -7,16 +7,17 @@
 **Cause:** The store has one copy, and nothing used the workers'. Workers also lacked every digest that was not active, and
 those of models that fit on none of them.
 
-**Fix:** `PrefetchRules` keeps one copy of every approved artifact on a worker, and replaces it when that worker leaves. Every
+**Fix:** [Three stores](../store-replication.md), of which two have synced an artifact before its push succeeds. A single store still
+has the earlier, partial fix: `PrefetchRules` keeps one copy of every approved artifact on a worker, and replaces it when that worker leaves. Every
 10 s `StoreMaintenance` compares the store's list with the approvals, and gives a worker that has a missing or truncated artifact
 a grant to upload it. The store checks the digest.
 
 **Cost:** One listing of the store every 10 s. Those copies take cache space before the copies for surges.
 
-**Open:** An artifact whose only copy was on the lost disk is gone, and must be pushed again. That is one which is not approved,
+**With a single store,** an artifact whose only copy was on the lost disk is gone, and must be pushed again. That is one which is not approved,
 has not been prefetched yet, fits in no cache, or has `prefetch: false`. `push` works before any worker or controller exists, so it
 cannot wait for a second copy, and workers accept no unapproved bytes. `prefetch: false` is a choice, not a limit: it is documented
-to put no copy on a worker. Those cases need a backup of the store, or S3.
+to put no copy on a worker. Those cases need three stores, a backup of the store, or S3.
 
 **The window after an approval** lasts from its acknowledgement until a worker has the file. With one idle worker on one machine, at 8a5319f:
 
@@ -28,7 +29,7 @@ to put no copy on a worker. Those cases need a backup of the store, or S3.
 | 1 MiB, no live worker | 0.10 s | Until a worker joins |
 
 On real machines, [a prefetch of 2 GiB](../prefetch.md) took 102 to 332 s. The window closes only if the acknowledgement follows a second
-copy. These designs were examined against the code, and none was built:
+copy. These designs were examined against the code, and the last was built:
 
 | Design | Why not |
 |---|---|
@@ -36,9 +37,7 @@ copy. These designs were examined against the code, and none was built:
 | The same, but acknowledge after a timeout | It covers the artifacts whose window is below a second, and none of those whose window is long. A success would still promise nothing |
 | Copy to a worker before the commit | The same limits of time and space, and workers would have to accept unapproved bytes |
 | Copy to the controllers | An artifact has up to 256 GiB, and a controller with a full disk leaves its group, so an approval could block every revocation |
-| A second store, which `push` also writes | It closes every case, and is the fix. It is a new replicated service, with its own repair and deletion protocol. S3 provides that today |
-
-So a fix is possible, but none is both small and safe.
+| A second store, which `push` also writes | It closes every case, and is the fix. |
 
 **Tests:** `PrefetchTest.everyApprovedArtifactKeepsACopyOnAWorker`, `StoreSafetyTest.storeWithAnEmptyDiskGetsApprovedArtifactsFromTheWorkers`.
-`StoreNodeTest.artifactThatNoWorkerHasSurvivesALostDisk` shows the remainder, and is expected to fail.
+`StoreGroupTest.confirmedPushSurvivesTheLossOfEachDiskInTurn` and `ReplicatedStoreTest` cover artifacts that no worker has.

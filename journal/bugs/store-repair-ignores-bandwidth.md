@@ -7,7 +7,6 @@
 
 **Cause:** `StoreUploader` uses its own `StoreClient`, without the `BandwidthCap` of the worker.
 
-**Fix:** none; the bug is open, and no fix was attempted. Proposed: pass the request body
-through that cap.
+**Fix:** `StoreUploader` is gone. A `StoreRepair` is one more connection of `PeerServer`, which applies the cap to all of them together.
 
-**Test:** none in the repository.
+**Test:** `StoreNodeTest.repairFromAWorkerKeepsItsBandwidthCap`.

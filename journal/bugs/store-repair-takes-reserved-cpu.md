@@ -12,7 +12,8 @@ rose from 17 to 155 ms.
 upload, outside the limits of `TransferEngine`. `StoreMaintenance.requestUpload` starts 16 at
 once, each first on the holder with the lowest id.
 
-**Fix:** none; the bug is open, and no fix was attempted. Proposed: run one upload at a time
-per worker, within the limits of transfers, and choose the first holder by the hash of the digest.
+**Fix:** `StoreUploader` is gone. A `StoreRepair` runs on the transfer loop with the priority of a prefetch, so all uploads of a
+worker together get only the CPU time that serves no request. The digest selects the first holder. With three stores, a lost disk
+is refilled from the other two, and no worker uploads. The latencies above were not measured again.
 
-**Test:** none in the repository.
+**Test:** `StoreNodeTest.repairFromAFullyReservedWorkerRunsOnTheTransferLoop`; `CpuBudgetTest` covers that loop's limit.
