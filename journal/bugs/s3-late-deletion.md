@@ -9,8 +9,8 @@ collector's own clock bounded its attempts.
 
 **Fix:** `S3Deletion` keeps the marker if any attempt failed. Every attempt is signed with a time from before the marker, so
 the server refuses it 15 minutes later, and the marker outlives that by the clock skew that S3 accepts. A presigned URL
-worked too, but puts a usable signature in the logs of proxies. The request has an empty body, because `HttpURLConnection`
-otherwise repeats it unnoticed; a `Content-Length` header alone made the SDK's client fail. A conditional deletion does not
+worked too, but puts a usable signature in the logs of proxies. The HTTP client must not repeat a request unnoticed, as
+`HttpURLConnection` did for one without a body. A conditional deletion does not
 help, since a second push has the same entity tag.
 
 A second test paused the collector for 905 s between two attempts, with the same loss. Each retry therefore checks the idle

@@ -46,6 +46,12 @@ public interface ArtifactStore extends AutoCloseable {
     /** Deletes an artifact and returns true, unless it is absent or was pushed or looked up within {@code minimumIdleTime}. */
     boolean deleteArtifact(String digest, Duration minimumIdleTime);
 
+    /** Discards unfinished uploads that have received nothing within {@code minimumIdleTime}, and returns their number. */
+    default int abortIdleUploads(Duration minimumIdleTime) {
+        // The bundled store discards an upload when its connection ends.
+        return 0;
+    }
+
     /** Records durably that the cluster with this id relies on the store. */
     void registerCluster(String clusterId);
 

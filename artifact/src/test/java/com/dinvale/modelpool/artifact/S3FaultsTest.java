@@ -48,6 +48,7 @@ class S3FaultsTest {
     private final AtomicBoolean corruptNextContent = new AtomicBoolean();
     private final Queue<Integer> deletionStatuses = new ConcurrentLinkedQueue<>();
     private final Queue<String> deletionDates = new ConcurrentLinkedQueue<>();
+    private final Queue<String> ranges = new ConcurrentLinkedQueue<>();
     private volatile boolean agedUntilDeletion;
     private HttpServer server;
     private TransferFleet fleet;
@@ -89,6 +90,19 @@ class S3FaultsTest {
                         .join())
                 .hasSameBinaryContentAs(file);
         assertThat(errors).isEmpty();
+    }
+
+    @Test
+    void largeArtifactIsReadInRangesOfEightMebibytes() throws IOException {
+        Path large = fleet.writeFile(64 << 20, 2);
+        ChunkManifest manifest = UploadSource.inspectFile(large).manifest();
+        String key = "p/v1/sha256/" + manifest.getArtifact().getDigest().substring(7);
+        objects.put(key, Files.readAllBytes(large));
+        objects.put(key + ".manifest", manifest.copyEncoded());
+
+        fleet.addWorker(TransferScheme.STORE, 0).load(manifest.getArtifact());
+
+        assertThat(ranges).contains("bytes=0-" + ((8 << 20) - 1));
     }
 
     @Test
@@ -185,6 +199,7 @@ class S3FaultsTest {
         } else if (range == null) {
             sendReply(exchange, 200, objects.get(key));
         } else {
+            ranges.add(range);
             String[] bounds = range.split("[=-]", -1);
             sendReply(
                     exchange,

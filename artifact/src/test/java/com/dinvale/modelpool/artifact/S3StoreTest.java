@@ -216,6 +216,25 @@ class S3StoreTest {
     }
 
     @Test
+    void uploadOfADeadProcessIsAbortedOnceItIsIdle() {
+        String key = prefix + "/v1/sha256/" + "a".repeat(64);
+        String uploadId = bucketClient
+                .createMultipartUpload(request -> request.bucket("models").key(key))
+                .uploadId();
+        bucketClient.uploadPart(
+                request -> request.bucket("models").key(key).uploadId(uploadId).partNumber(1),
+                RequestBody.fromBytes(new byte[1000]));
+
+        assertThat(store.abortIdleUploads(Duration.ofMinutes(10))).isZero();
+        assertThat(store.abortIdleUploads(Duration.ZERO)).isOne();
+        assertThat(bucketClient
+                        .listMultipartUploads(
+                                request -> request.bucket("models").prefix(prefix))
+                        .uploads())
+                .isEmpty();
+    }
+
+    @Test
     void badCredentialsGiveClearErrors() throws IOException {
         StoreLocation incomplete = createLocation("[default]\naws_access_key_id = test-key\n");
         assertThatThrownBy(() -> ArtifactStores.open(incomplete, Security.LOOPBACK, null))

@@ -4,12 +4,10 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.Optional;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ServiceClientConfiguration;
@@ -35,15 +33,6 @@ final class S3Deletion {
                 deletion.retryCheck.run();
             }
         }
-
-        // Without a body, HttpURLConnection repeats a request unnoticed after a closed connection.
-        @Override
-        public Optional<RequestBody> modifyHttpContent(
-                Context.ModifyHttpRequest context, ExecutionAttributes attributes) {
-            return context.request() instanceof DeleteObjectRequest
-                    ? Optional.of(RequestBody.empty())
-                    : context.requestBody();
-        }
     };
 
     private final DeleteObjectRequest request;
@@ -66,7 +55,6 @@ final class S3Deletion {
                 .overrideConfiguration(configuration -> configuration
                         .addPlugin(
                                 client -> ((S3ServiceClientConfiguration.Builder) client).authSchemeProvider(schemes))
-                        .putHeader("Content-Length", "0")
                         .putExecutionAttribute(DELETION, this))
                 .build();
     }

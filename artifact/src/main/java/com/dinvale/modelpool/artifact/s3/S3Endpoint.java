@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Configuration;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
@@ -93,6 +93,11 @@ public final class S3Endpoint implements StoreEndpoint {
     @Override
     public int getConnectionCount() {
         return 8;
+    }
+
+    @Override
+    public int getRangeBytes() {
+        return 8 << 20;
     }
 
     @Override

@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 
 /** Selects the proxy for an S3 server from {@code HTTPS_PROXY} and {@code NO_PROXY}. The SDK's own matches no domains. */
 final class S3Proxy {
@@ -24,9 +24,8 @@ final class S3Proxy {
         String host = endpoint != null
                 ? endpoint.getHost()
                 : location.getBucketUrl().getAuthority() + ".s3." + location.s3Region() + ".amazonaws.com";
-        ProxyConfiguration.Builder configuration = ProxyConfiguration.builder()
-                .useEnvironmentVariablesValues(false)
-                .useSystemPropertyValues(false);
+        ProxyConfiguration.Builder configuration =
+                ProxyConfiguration.builder().useEnvironmentVariableValues(false).useSystemPropertyValues(false);
         if (!isExcluded(host, getVariable(environment, "NO_PROXY"))) {
             URI proxy = parseProxy(proxyUrl);
             configuration.endpoint(

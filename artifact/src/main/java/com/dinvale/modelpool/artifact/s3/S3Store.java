@@ -32,10 +32,11 @@ import java.util.stream.Stream;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.SdkResponse;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RetryStrategy;
@@ -73,7 +74,10 @@ public final class S3Store implements ArtifactStore {
     private S3Store(StoreLocation location) {
         this.location = location;
         layout = new S3Layout(location);
-        UrlConnectionHttpClient.Builder httpClient = UrlConnectionHttpClient.builder();
+        Apache5HttpClient.Builder httpClient = Apache5HttpClient.builder()
+                // Each of the concurrent transfers may hold a connection for every part.
+                .maxConnections(8 * CONCURRENT_TRANSFERS)
+                .expectContinueEnabled(false);
         S3Proxy.findConfiguration(location, System.getenv()).ifPresent(httpClient::proxyConfiguration);
         client = S3Client.builder()
                 // The mode AUTO, which the environment could select, calls an instance-metadata service.
@@ -220,10 +224,7 @@ public final class S3Store implements ArtifactStore {
         SortedMap<String, Map<String, ListedObject>> objects = new TreeMap<>();
         for (ListObjectsV2Response page : client.listObjectsV2Paginator(
                 request -> request.bucket(layout.bucket()).prefix(prefix))) {
-            Instant now = page.sdkHttpResponse()
-                    .firstMatchingHeader("Date")
-                    .map(date -> DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from))
-                    .orElseGet(Instant::now);
+            Instant now = getServerTime(page);
             for (S3Object object : page.contents()) {
                 String name = object.key().substring(layout.keyPrefix().length());
                 if (name.matches("[0-9a-f]{64}(\\..*)?")) {
@@ -235,6 +236,14 @@ public final class S3Store implements ArtifactStore {
             }
         }
         return objects;
+    }
+
+    /** Ages are measured by the server's clock, which has also set the times of the objects. */
+    static Instant getServerTime(SdkResponse response) {
+        return response.sdkHttpResponse()
+                .firstMatchingHeader("Date")
+                .map(date -> DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from))
+                .orElseGet(Instant::now);
     }
 
     @Override
@@ -269,6 +278,11 @@ public final class S3Store implements ArtifactStore {
         if (!objects.isEmpty() && computeIdleSeconds(objects) < minimumIdleTime.toSeconds()) {
             throw new OperationFailedException(digest + " was pushed or approved during its deletion");
         }
+    }
+
+    @Override
+    public int abortIdleUploads(Duration minimumIdleTime) {
+        return callServer(() -> uploader.abortIdleUploads(layout.keyPrefix(), minimumIdleTime));
     }
 
     @Override
@@ -335,6 +349,7 @@ public final class S3Store implements ArtifactStore {
 
     @Override
     public void close() {
+        uploader.close();
         client.close();
     }
 }

@@ -31,6 +31,9 @@ public interface StoreEndpoint {
     /** Returns how many connections one fetch needs to fill a link. */
     int getConnectionCount();
 
+    /** Returns how many bytes one request for a large artifact should ask for, so that its latency costs little. */
+    int getRangeBytes();
+
     CompletableFuture<Channel> connect(URI url, Consumer<Channel> initializer);
 
     /** The bundled store. */
@@ -48,6 +51,11 @@ public interface StoreEndpoint {
         @Override
         public int getConnectionCount() {
             return 4;
+        }
+
+        @Override
+        public int getRangeBytes() {
+            return 1 << 20;
         }
 
         @Override

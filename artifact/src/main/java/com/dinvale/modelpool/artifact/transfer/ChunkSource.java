@@ -51,7 +51,12 @@ abstract class ChunkSource {
     abstract @Nullable String getPeerAddress();
 
     /** Returns how many consecutive chunks one request may ask for now. */
-    abstract int getRequestCapacity(int chunkBytes);
+    abstract int getRequestCapacity(ChunkManifest manifest);
+
+    /** Returns how much of the fetch's window, in chunks, the requests to this source take. */
+    int getWindowUse() {
+        return assignedChunks.cardinality();
+    }
 
     abstract boolean isAwaitingReply();
 

@@ -102,8 +102,8 @@ final class FetchSources {
         }
         sources.sort(Comparator.comparingInt(source -> source.assignedChunks.cardinality()));
         for (ChunkSource source : sources) {
-            int capacity = source.getRequestCapacity(known.getChunkBytes());
-            ChunkPicker.Range range = capacity == 0 || countAssignedChunks(source.generation) >= windowChunks
+            int capacity = source.getRequestCapacity(known);
+            ChunkPicker.Range range = capacity == 0 || sumWindowUse(source.generation) >= windowChunks
                     ? null
                     : pickChunks(source, capacity);
             if (range != null) {
@@ -124,10 +124,10 @@ final class FetchSources {
         return null;
     }
 
-    private int countAssignedChunks(int generation) {
+    private int sumWindowUse(int generation) {
         int count = 0;
         for (ChunkSource source : sources) {
-            count += source.generation == generation ? source.assignedChunks.cardinality() : 0;
+            count += source.generation == generation ? source.getWindowUse() : 0;
         }
         return count;
     }

@@ -61,9 +61,9 @@ final class PeerSource extends ChunkSource implements PeerChannel.Listener<Trans
     }
 
     @Override
-    int getRequestCapacity(int chunkBytes) {
+    int getRequestCapacity(ChunkManifest manifest) {
         boolean swarm = subscription.getAnnounceChunks();
-        int batchChunks = swarm ? 1 : PeerChannel.BATCH_BYTES / chunkBytes;
+        int batchChunks = swarm ? 1 : PeerChannel.BATCH_BYTES / manifest.getChunkBytes();
         int windowChunks = swarm ? SWARM_WINDOW_CHUNKS : Math.max(CHAIN_WINDOW_CHUNKS, 2 * batchChunks);
         return manifestReceived && assignedChunks.cardinality() + batchChunks <= windowChunks ? batchChunks : 0;
     }

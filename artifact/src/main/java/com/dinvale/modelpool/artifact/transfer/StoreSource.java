@@ -86,8 +86,19 @@ final class StoreSource extends ChunkSource {
     }
 
     @Override
-    int getRequestCapacity(int chunkBytes) {
-        return awaitingReply || reserved ? 0 : Math.max(MIN_REQUEST_CHUNKS, PeerChannel.BATCH_BYTES / chunkBytes);
+    int getRequestCapacity(ChunkManifest known) {
+        // Every connection gets a share of a small artifact.
+        long rangeBytes = Math.clamp(
+                known.getArtifact().getSizeBytes() / endpoint.getConnectionCount(),
+                PeerChannel.BATCH_BYTES,
+                endpoint.getRangeBytes());
+        return awaitingReply || reserved ? 0 : Math.max(MIN_REQUEST_CHUNKS, (int) (rangeBytes / known.getChunkBytes()));
+    }
+
+    /** A longer range puts no more bytes in flight, because it has one connection too. */
+    @Override
+    int getWindowUse() {
+        return Math.min(MIN_REQUEST_CHUNKS, assignedChunks.cardinality());
     }
 
     @Override

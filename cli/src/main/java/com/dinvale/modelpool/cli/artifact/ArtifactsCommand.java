@@ -230,6 +230,21 @@ public final class ArtifactsCommand {
             }
             printText((dryRun ? "Would delete " : "Deleted ") + count + (count == 1 ? " artifact, " : " artifacts, ")
                     + totalBytes + " bytes.");
+            if (!dryRun) {
+                abortIdleUploads(store);
+            }
+        }
+
+        /** Keys that were set up for an earlier release may lack the permissions, which must not fail the collection. */
+        private void abortIdleUploads(ArtifactStore store) {
+            try {
+                int count = store.abortIdleUploads(minimumAge);
+                if (count > 0) {
+                    printText("Discarded " + count + (count == 1 ? " unfinished upload." : " unfinished uploads."));
+                }
+            } catch (OperationFailedException e) {
+                System.err.println("modelpool: warning: cannot discard unfinished uploads: " + e.getMessage());
+            }
         }
     }
 }
