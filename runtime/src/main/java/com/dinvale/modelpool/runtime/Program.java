@@ -28,6 +28,9 @@ final class Program {
     /** The period of the monitor while the program is idle, and its longest. */
     private static final long TICK_NANOS = 100_000_000;
 
+    /** While the program is idle, all but every such tick only read its CPU clocks. */
+    private static final int IDLE_TICK_COUNT = 10;
+
     private static final long MIN_SAMPLE_PERIOD_NANOS = 2_000_000;
 
     /** Samples below the period of a tick take at most about this part of one CPU. */
@@ -55,7 +58,7 @@ final class Program {
     /** Null while the program loads. */
     private @Nullable BackgroundCpuBudget cpuBudget;
 
-    private boolean cpuBudgetExhausted;
+    private volatile boolean cpuBudgetExhausted;
 
     private volatile boolean monitorIdle;
 
@@ -161,35 +164,39 @@ final class Program {
         long sampledCpuNanos = -1;
         long treeCpuNanos = 0;
         boolean stoppedByOthers = false;
-        while (true) {
-            exitIfProgramEnds(Duration.ZERO);
-            if (Linux.getParentPid() != parentPid) {
-                ReplicaExit.exitProcess(1, "");
-            }
+        for (int skippedCount = 0; ; ) {
             long cpuNanos = Linux.sumProcessCpuNanos(pids);
             boolean active = cpuNanos != sampledCpuNanos;
             sampledCpuNanos = cpuNanos;
             if (active || stoppedByOthers || memory.isMeasurementDue()) {
                 long startCpuNanos = Linux.getThreadCpuNanos(0);
                 pids = listProcesses();
-                long roomBytes = sampleProcesses(pids);
                 treeCpuNanos = BackgroundCpuBudget.readCpuNanos(pids);
-                stoppedByOthers = isStoppedByOthers();
+                long roomBytes = sampleProcesses(pids, treeCpuNanos);
                 periodNanos = selectPeriodNanos(roomBytes, Linux.getThreadCpuNanos(0) - startCpuNanos);
+                if (!stoppedByOthers) {
+                    runningNanos = clock.getNanos();
+                }
+                stoppedByOthers = isStoppedByOthers();
+                if (stoppedByOthers && clock.getNanos() - runningNanos > STOPPED_TIMEOUT_NANOS) {
+                    ReplicaExit.exitProcess(ModelProtocol.STOPPED_STATUS, "");
+                }
             }
-            if (!stoppedByOthers) {
-                runningNanos = clock.getNanos();
-            } else if (clock.getNanos() - runningNanos > STOPPED_TIMEOUT_NANOS) {
-                ReplicaExit.exitProcess(ModelProtocol.STOPPED_STATUS, "");
+            if (active || cpuBudgetExhausted || !process.isAlive() || ++skippedCount == IDLE_TICK_COUNT) {
+                skippedCount = 0;
+                exitIfProgramEnds(Duration.ZERO);
+                if (Linux.getParentPid() != parentPid) {
+                    ReplicaExit.exitProcess(1, "");
+                }
+                releaseIdleCpus();
+                chargeCpuTime(treeCpuNanos);
             }
-            releaseIdleCpus();
-            chargeCpuTime(treeCpuNanos);
             waitForNextSample(active, periodNanos);
         }
     }
 
     /** Returns how much more memory the processes may use. */
-    private long sampleProcesses(List<Integer> pids) {
+    private long sampleProcesses(List<Integer> pids, long treeCpuNanos) {
         List<String> statuses = new ArrayList<>();
         List<Integer> live = new ArrayList<>();
         for (int child : pids) {
@@ -202,7 +209,7 @@ final class Program {
             }
         }
         livePids = live;
-        long roomBytes = memory.measureRoomBytes(pids, statuses);
+        long roomBytes = memory.measureRoomBytes(pids, statuses, treeCpuNanos);
         if (roomBytes < 0) {
             ReplicaExit.exitProcess(
                     ModelProtocol.OUT_OF_MEMORY_STATUS, "it had " + (memory.getUsedBytes() >> 20) + " MiB resident");
@@ -238,8 +245,9 @@ final class Program {
     }
 
     private synchronized void chargeCpuTime(long cpuNanos) {
-        if (cpuBudget != null && cpuBudget.chargeCpuTime(cpuNanos) != cpuBudgetExhausted) {
-            cpuBudgetExhausted = !cpuBudgetExhausted;
+        boolean exhausted = cpuBudget != null && cpuBudget.chargeCpuTime(cpuNanos);
+        if (exhausted != cpuBudgetExhausted) {
+            cpuBudgetExhausted = exhausted;
             applyRequests();
         }
     }

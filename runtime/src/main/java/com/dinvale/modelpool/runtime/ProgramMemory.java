@@ -31,6 +31,7 @@ final class ProgramMemory {
     private long usedBytes;
     private long fileBytes;
     private long nextFileSearchNanos = System.nanoTime();
+    private long fileSearchCpuNanos = -1;
     private boolean fileBytesOutdated;
 
     ProgramMemory(Path homeDirectory) throws IOException {
@@ -54,9 +55,9 @@ final class ProgramMemory {
         return fileBytesOutdated && System.nanoTime() - nextFileSearchNanos >= 0;
     }
 
-    /** Returns how much more the processes may use, which is negative beyond the limit. */
-    long measureRoomBytes(List<Integer> pids, List<String> statuses) {
-        updateFileBytes(pids);
+    /** Returns how much more the processes may use, which is negative beyond the limit. {@code treeCpuNanos} is from {@link BackgroundCpuBudget#readCpuNanos}. */
+    long measureRoomBytes(List<Integer> pids, List<String> statuses, long treeCpuNanos) {
+        updateFileBytes(pids, treeCpuNanos);
         usedBytes = sumBytes(statuses, "RssAnon", "RssShmem");
         // Read afterwards, so that no sample has the copies of an input without its allowance.
         long currentAllowanceBytes = ModelProtocol.REQUEST_COPY_COUNT * takeRecentInputBytes();
@@ -83,11 +84,13 @@ final class ProgramMemory {
         return Math.max(recentInputBytes.getAndSet(inputBytes.get()), inputBytes.get());
     }
 
-    private void updateFileBytes(List<Integer> pids) {
+    /** Files grow only with CPU time. Those that were found are checked in every measurement, as they may be gone. */
+    private void updateFileBytes(List<Integer> pids, long treeCpuNanos) {
         long startNanos = System.nanoTime();
-        // Files that have since been deleted must not count.
-        fileBytesOutdated = fileBytes == 0 && startNanos - nextFileSearchNanos < 0;
-        if (!fileBytesOutdated) {
+        fileBytesOutdated |= treeCpuNanos != fileSearchCpuNanos;
+        if (fileBytes > 0 || isMeasurementDue()) {
+            fileBytesOutdated = false;
+            fileSearchCpuNanos = treeCpuNanos;
             fileBytes = MemoryFiles.sumAllocatedBytes(pids, homeDirectoryInMemory);
             nextFileSearchNanos = startNanos
                     + Math.min(
