@@ -17,6 +17,9 @@ final class ProgramCommand {
     /** The kernel reads no more of a script's first line. */
     private static final int MAX_INTERPRETER_LINE_BYTES = 256;
 
+    /** It fits the runtime's headroom. */
+    private static final long MIN_JAVA_HEAP_BYTES = 16 << 20;
+
     private ProgramCommand() {}
 
     static ProcessBuilder createBuilder(
@@ -41,7 +44,7 @@ final class ProgramCommand {
         // A JVM would fill a heap of a quarter of the machine with garbage. A later option, or -Xmx, takes precedence.
         environment.merge(
                 "JAVA_TOOL_OPTIONS",
-                "-XX:ErgoHeapSizeLimit=" + request.memoryBytes() / 4 * 3,
+                "-XX:ErgoHeapSizeLimit=" + Math.max(MIN_JAVA_HEAP_BYTES, request.memoryBytes() / 4 * 3),
                 (own, added) -> added + " " + own);
         environment.put("MODELPOOL_MEMORY_BYTES", Long.toString(request.memoryBytes()));
         environment.put("MODELPOOL_SOCKET", socket.toString());

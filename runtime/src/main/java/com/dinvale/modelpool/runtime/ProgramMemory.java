@@ -34,8 +34,17 @@ final class ProgramMemory {
     private long fileSearchCpuNanos = -1;
     private boolean fileBytesOutdated;
 
-    ProgramMemory(Path homeDirectory) throws IOException {
-        homeDirectoryInMemory = Files.getFileStore(homeDirectory).type().equals("tmpfs") ? homeDirectory : null;
+    ProgramMemory(Path homeDirectory) {
+        homeDirectoryInMemory = isInMemory(homeDirectory) ? homeDirectory : null;
+    }
+
+    private static boolean isInMemory(Path directory) {
+        try {
+            return Files.getFileStore(directory).type().equals("tmpfs");
+        } catch (IOException e) {
+            // In a chroot, its mount may not be listed.
+            return false;
+        }
     }
 
     void addInputs(long byteCount) {
@@ -84,11 +93,11 @@ final class ProgramMemory {
         return Math.max(recentInputBytes.getAndSet(inputBytes.get()), inputBytes.get());
     }
 
-    /** Files grow only with CPU time. Those that were found are checked in every measurement, as they may be gone. */
+    /** Files grow only with CPU time. Large ones that were found are checked in every measurement, as they may be gone. */
     private void updateFileBytes(List<Integer> pids, long treeCpuNanos) {
         long startNanos = System.nanoTime();
         fileBytesOutdated |= treeCpuNanos != fileSearchCpuNanos;
-        if (fileBytes > 0 || isMeasurementDue()) {
+        if (fileBytes >= ProcessMemory.MIN_CHECKED_BYTES || isMeasurementDue()) {
             fileBytesOutdated = false;
             fileSearchCpuNanos = treeCpuNanos;
             fileBytes = MemoryFiles.sumAllocatedBytes(pids, homeDirectoryInMemory);

@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.Progress;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.runtime.ProcessTree;
 import com.dinvale.modelpool.worker.WorkerFixture.Reply;
 import java.io.File;
@@ -19,6 +20,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -294,16 +296,35 @@ class ContainmentTest {
     }
 
     @Test
-    void operatorsThatExhaustTheMemoryTogetherFailOnlyTheirRequests() throws IOException {
+    void operatorsThatExhaustTheMemoryFailOnlyTheirRequestsWhileTheMonitorIsStarved() throws IOException {
         worker.loadModel(WorkerFixture.createModel("copies", OnnxModels.writeTextCopies(directory.resolve("copies")))
                 .setRuntime("onnx")
                 .setMemoryBytes(32 << 20));
 
-        for (int count = 0; count < 20; count++) {
-            // Each has a tensor of 44 MiB, and then allocates as much again in strings.
-            assertThat(List.of(sendTextCopies(1200), sendTextCopies(1201)))
-                    .extracting(reply -> reply.join().message().getCompleted().getErrorMessage())
-                    .containsOnly("the request needs more than the model's memory of 32MiB");
+        long pid = worker.listProcesses().getFirst().pid();
+        // The crash needs an allocation of the JVM at the moment at which an operator has reached a limit that both
+        // share.
+        assertThat(ProcessTree.readFile(pid, "limits")).containsPattern("Max data size +unlimited");
+        BitSet oneCpu = new BitSet();
+        oneCpu.set(Linux.getAffinity().nextSetBit(0));
+        for (int threadId : ProcessTree.listThreads(pid)) {
+            Linux.setAffinity(threadId, oneCpu);
+            if (ProcessTree.readFile(threadId, "comm").startsWith("memory-monitor")) {
+                assertThat(Linux.setScheduling(threadId, /* idle= */ true, 0, 0))
+                        .isTrue();
+            }
+        }
+
+        for (int count = 0; count < 10; count++) {
+            // It has a tensor of 69 MiB, and then allocates as much again in strings.
+            CompletableFuture<Reply> excessive = sendTextCopies(1500);
+            while (!excessive.isDone()) {
+                assertThat(sendTextCopies(100).join().message().getCompleted().getCrashed())
+                        .isFalse();
+            }
+
+            assertThat(excessive.join().message().getCompleted().getErrorMessage())
+                    .isEqualTo("the request needs more than the model's memory of 32MiB");
             assertThat(sendTextCopies(100).join().outputs()).hasSize(1);
         }
     }
