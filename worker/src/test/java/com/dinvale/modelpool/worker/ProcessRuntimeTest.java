@@ -90,8 +90,10 @@ class ProcessRuntimeTest extends ProgramFixture {
                                 .endsWith("status 500: broken"));
         assertThat(runCommand("cat data/weights /proc/self/oom_score_adj; touch $TMPDIR/x"))
                 .isEqualTo("approved1000\n");
-        assertThat(runCommand("python3 -c 'bytearray(1 << 30)' 2>&1 | tail -1")).isEqualTo("MemoryError\n");
         assertThat(worker.failures).isEmpty();
+        assertThat(sendCommand("python3 -c 'bytearray(1 << 30)'").join().outputs())
+                .isEmpty();
+        assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.MEMORY_EXCEEDED);
     }
 
     @Test
