@@ -40,6 +40,10 @@ at once and replaces the stable version after the signature check. The stable ve
 | Count only failures, and no rejections | Rejected on paper. A version that rejects every valid request would stay |
 | Load the stable version, and run the skipped trial | Chosen. Its first form looped under a client that sends only malformed requests: complete, roll back, pass, complete. Rejections that the stable version has shared in a trial therefore trigger nothing |
 
+A model-run black-box test then found that a second change of an idle model lost the rollback: the version without a result became the stable one, and
+every request failed permanently. Keeping only the oldest version as the rollback would skip a good one in between. So a proven version is marked until its first
+result, and a marked stable version that only fails gives way to the one before it (`IdleRolloutTest.rollbackOutlastsFurtherChangesWithoutRequests`).
+
 ## A burst of bad inputs
 
 `burstOfInputsThatBothVersionsFailHaltsNothing` failed once commits were 200 ms apart, with 12 errors in 22 requests. It had passed by timing:

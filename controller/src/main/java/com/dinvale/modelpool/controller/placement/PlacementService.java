@@ -33,6 +33,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -196,16 +197,20 @@ public final class PlacementService implements LeaderService {
 
         @Override
         public void commitRollouts(List<RolloutProposal> proposals, Runnable onEnded) {
-            writer.commitChange(Author.SYSTEM, state -> {
-                        StateCommand.Builder command = state.createProgressCommand(proposals);
-                        String verdicts = command == null
-                                ? ""
-                                : RolloutCommands.describeVerdicts(command, state.migratedPolicy());
-                        return command == null || verdicts.isEmpty()
-                                ? command
-                                : command.setHistory(Commands.createHistoryEntry(Author.SYSTEM, verdicts));
-                    })
+            // As for an operator's change, a log that may have lost revisions must not reuse their numbers.
+            writer.readVerifiedState()
+                    .thenCompose(
+                            _ -> writer.commitChange(Author.SYSTEM, state -> createProgressCommand(state, proposals)))
                     .whenComplete((_, _) -> onEnded.run());
+        }
+
+        private static StateCommand.@Nullable Builder createProgressCommand(
+                ReplicatedState state, List<RolloutProposal> proposals) {
+            StateCommand.Builder command = state.createProgressCommand(proposals);
+            String verdicts = command == null ? "" : RolloutCommands.describeVerdicts(command, state.migratedPolicy());
+            return command == null || verdicts.isEmpty()
+                    ? command
+                    : command.setHistory(Commands.createHistoryEntry(Author.SYSTEM, verdicts));
         }
 
         @Override

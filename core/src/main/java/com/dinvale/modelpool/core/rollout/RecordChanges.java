@@ -66,7 +66,8 @@ public final class RecordChanges {
         }
         if (!next.hasStable() && !policy.getActiveDigest().isEmpty()) {
             // Without another stable version, the active one is what the next rollout falls back on.
-            addProven(next, policy);
+            ProvenVersion known = findLastProven(next.build(), next.getActive().getVersion()::equals);
+            addProven(next, policy, known != null && known.getUnconfirmed() && next.getProvenCount() > 1);
         }
         ReplicaVersion canary = RolloutRecords.createVersion(policy, policy.getCanaryDigest());
         if (canary.equals(NO_VERSION)) {
@@ -77,8 +78,8 @@ public final class RecordChanges {
         return retainFailures(before, next, approved).build();
     }
 
-    /** Makes the active version of {@code policy} the latest proven one. */
-    public static void addProven(RolloutRecord.Builder record, ModelPolicy policy) {
+    /** Makes the active version of {@code policy} the latest proven one. It is {@code unconfirmed} without a result. */
+    public static void addProven(RolloutRecord.Builder record, ModelPolicy policy, boolean unconfirmed) {
         ReplicaVersion active = RolloutRecords.getActiveVersion(policy);
         List<ProvenVersion> others =
                 retainProven(record.build(), other -> !other.equals(active)).getProvenList();
@@ -91,7 +92,10 @@ public final class RecordChanges {
                     .findFirst()
                     .orElse(others.getFirst())));
         }
-        record.addProvenBuilder().setVersion(active).setMemoryDerived(policy.getMemoryDerived());
+        record.addProvenBuilder()
+                .setVersion(active)
+                .setMemoryDerived(policy.getMemoryDerived())
+                .setUnconfirmed(unconfirmed);
     }
 
     /** Returns {@code record} with only the proven versions that pass {@code filter}. */

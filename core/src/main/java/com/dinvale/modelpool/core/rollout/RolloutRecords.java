@@ -156,6 +156,18 @@ public final class RolloutRecords {
                 .orElse(null);
     }
 
+    /** Returns the proven version before {@code version} if that has yet to give a result, and otherwise null. */
+    public static @Nullable ReplicaVersion findRollback(RolloutRecord record, ReplicaVersion version) {
+        ReplicaVersion earlier = null;
+        for (ProvenVersion proven : record.getProvenList()) {
+            if (proven.getVersion().equals(version)) {
+                return proven.getUnconfirmed() ? earlier : null;
+            }
+            earlier = proven.getVersion().equals(record.getActive().getVersion()) ? earlier : proven.getVersion();
+        }
+        return null;
+    }
+
     /** Returns the version that takes over if the active digest is revoked, or null if none is proven. */
     public static @Nullable ProvenVersion findTakeover(RolloutRecord record) {
         String digest = record.getActive().getVersion().getDigest();

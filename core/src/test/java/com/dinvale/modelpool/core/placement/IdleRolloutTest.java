@@ -5,9 +5,11 @@ import static com.dinvale.modelpool.core.placement.RolloutFixture.MODEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +69,19 @@ class IdleRolloutTest {
         assertThat(fixture.collectReplies(10)).extracting(Reply::digest).containsOnly(FIRST);
     }
 
+    @Test
+    void modelThatHasBecomeBusyDuringTheLoadGetsATrial() {
+        startUnloadedModel(false);
+        pool.loadNanos = 20_000_000_000L;
+
+        fixture.startRollout("b");
+        pool.advanceSeconds(1);
+        fixture.rate = 10;
+        pool.advanceUntil(() -> fixture.getRecord().getActive().getStage() != Stage.UNCHECKED);
+
+        assertThat(fixture.getRecord().getActive().getStage()).isEqualTo(Stage.TRIAL);
+    }
+
     private void completeWithoutRequests(int reserve) {
         fixture.startModel(4, 3, reserve, 0);
         pool.advanceSeconds(15);
@@ -88,6 +103,43 @@ class IdleRolloutTest {
 
         assertThat(fixture.getRollout().phase()).isEqualTo("halted");
         assertThat(fixture.collectReplies(10)).extracting(Reply::digest).containsOnly(FIRST);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FAILING, FAILING, start, model.0",
+        "REJECTING, REJECTING, start, model.0",
+        "FAILING, GOOD, start, c",
+        "GOOD, FAILING, start, b",
+        "FAILING, GOOD, unloadable, model.0",
+        "GOOD, GOOD, unloadable, b",
+        "FAILING, GOOD, memory, model.0",
+        "FAILING, GOOD, undo, model.0",
+        "GOOD, GOOD, undo, b"
+    })
+    void rollbackOutlastsFurtherChangesWithoutRequests(
+            Behavior first, Behavior second, String change, String expectedDigest) {
+        fixture.behaviorsByDigest.putAll(Map.of("b", first, "c", second));
+        completeWithoutRequests(0);
+        if (change.equals("unloadable")) {
+            pool.unloadableDigests.add("c");
+        }
+        if (change.equals("memory")) {
+            fixture.editModel("apply", model -> model.setMemoryBytes(600 << 20));
+        } else {
+            fixture.startRollout("c");
+        }
+        pool.advanceSeconds(20);
+        if (change.equals("undo")) {
+            fixture.undoRollout();
+            pool.advanceSeconds(20);
+        }
+
+        fixture.rate = 10;
+        pool.advanceSeconds(40);
+
+        assertThat(fixture.collectReplies(10).stream().map(Reply::digest).distinct())
+                .containsOnly(expectedDigest);
     }
 
     @ParameterizedTest

@@ -257,10 +257,11 @@ public final class ModelState {
         policy = next;
         history.retainVersions(version -> findArtifact(version.getDigest()) != null);
         boolean wasComplete = rollout.getPhase() == Rollout.Phase.COMPLETE;
+        boolean stableReplaced = !history.getRecord().getStable().equals(record.getStable());
         history.setRecord(record);
         // A version that returns to its trial is judged only by the requests that the stable one can repeat.
         if (!rollout.getProgress().getVersion().equals(rollout.getVersion())
-                || (wasComplete && RolloutRecords.isOnTrial(record))) {
+                || (!heldCanary && (wasComplete || stableReplaced) && RolloutRecords.isOnTrial(record))) {
             rollout = startRollout();
         } else if (wasComplete && !next.hasRollout()) {
             rollout.markLoaded();

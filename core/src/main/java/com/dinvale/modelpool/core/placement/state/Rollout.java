@@ -7,6 +7,7 @@ import static com.dinvale.modelpool.core.rollout.RolloutRecords.NO_VERSION;
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.ProvenVersion;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
@@ -84,7 +85,9 @@ public final class Rollout {
     private boolean outgoingVacated;
     /** Every reported replica has the new version, but they do not cover the reserve. */
     private boolean awaitingReserve;
-    /** The model has no reserve, and had no requests when this rollout began. */
+    /** When the model, which has no reserve, was last seen idle during this rollout. */
+    private @Nullable Long idleNanos;
+    /** The model was idle until a moment ago. Its first requests after a change should get the new version. */
     private boolean skipsTrial;
     /** The version, which needs no stored record, has loaded under this leader. */
     private boolean loadedWithoutRecord;
@@ -248,16 +251,25 @@ public final class Rollout {
         RolloutRecord record = history.getRecord();
         Stage stage = getProgress().getStage();
         RolloutRecord.Builder next = record.toBuilder();
-        boolean finished = observeProgress(replicas, policy);
+        boolean finished = observeProgress(replicas, policy, nowNanos);
         if (!held) {
             retainOutgoing(next, replicas);
         }
         if (!held && !record.hasStable()) {
             loadedWithoutRecord = finished && !policy.hasRollout();
+            // An undo may have returned to a version that has never given a result.
+            ReplicaVersion rollback = RolloutRecords.findRollback(record, version);
+            if (finished && rollback != null) {
+                next.setStable(rollback);
+            }
             return (finished ? setStage(next, Stage.COMPLETE) : next).build();
         }
         if (stage == Stage.COMPLETE) {
-            return judgeFirstRequests(next, replicas);
+            return judgeFirstRequests(next, replicas, policy);
+        }
+        RolloutRecord judged = held ? null : judgeUnconfirmedStable(next.build());
+        if (judged != null) {
+            return judged;
         }
         if (stage == Stage.UNCHECKED && isRollingBack() && history.hasResult(version)) {
             // Its first requests were at fault.
@@ -298,7 +310,7 @@ public final class Rollout {
     }
 
     /** Updates what the planner sees of this rollout. Returns whether the version has replaced every other. */
-    private boolean observeProgress(Observation replicas, ModelPolicy policy) {
+    private boolean observeProgress(Observation replicas, ModelPolicy policy, long nowNanos) {
         RolloutRecord record = history.getRecord();
         Set<ReplicaVersion> loaded = replicas.getLoadedVersions();
         outgoingVacated =
@@ -310,7 +322,10 @@ public final class Rollout {
                 && ModelState.getReserveReplicas(policy) == 0
                 && ModelState.getMaxReplicas(policy) > 0;
         boolean unchecked = getProgress().getStage() == Stage.UNCHECKED;
-        skipsTrial |= idleOnDemand && unchecked;
+        if (idleOnDemand) {
+            idleNanos = nowNanos;
+        }
+        skipsTrial = unchecked && idleNanos != null && nowNanos - idleNanos < ROLLOUT.maxSoakNanos();
         boolean loadsAtOnce = unchecked
                 ? skipsTrial && !needsStableReplica()
                 : idleOnDemand && !getProgress().getResultRequired();
@@ -349,8 +364,9 @@ public final class Rollout {
      * Judges a version that has completed without a result. Failed requests alone do not halt it, because no other version
      * has had the same inputs: the stable version returns, and the trial that was skipped decides.
      */
-    private RolloutRecord judgeFirstRequests(RolloutRecord.Builder next, Observation replicas) {
+    private RolloutRecord judgeFirstRequests(RolloutRecord.Builder next, Observation replicas, ModelPolicy policy) {
         if (history.hasResult(version)) {
+            RecordChanges.addProven(next, policy, false);
             return next.clearStable().build();
         }
         String failure = evaluation.findReplicaFailure();
@@ -362,7 +378,35 @@ public final class Rollout {
             return recordHalt(unproven, replicas, failure);
         }
         getProgress(unproven).setResultRequired(evaluation.hasErrors());
-        return setStage(unproven.addOutgoing(version), Stage.UNCHECKED).build();
+        return setStage(unproven.clearUndone().addOutgoing(version), Stage.UNCHECKED)
+                .build();
+    }
+
+    /**
+     * After two changes without a request, the stable version has never given a result either. Returns the record after
+     * its first outcomes, or null while there is nothing to change.
+     */
+    private @Nullable RolloutRecord judgeUnconfirmedStable(RolloutRecord record) {
+        ReplicaVersion stable = record.getStable();
+        ReplicaVersion rollback = RolloutRecords.findRollback(record, stable);
+        if (rollback == null) {
+            return null;
+        }
+        if (history.hasResult(stable)) {
+            RolloutRecord.Builder next = record.toBuilder();
+            next.getProvenBuilderList().stream()
+                    .filter(proven -> proven.getVersion().equals(stable))
+                    .forEach(ProvenVersion.Builder::clearUnconfirmed);
+            return next.build();
+        }
+        if (!history.hasOnlyFailedOrRejected(stable)) {
+            return null;
+        }
+        RolloutRecord.Builder next = RecordChanges.retainProven(record, other -> !other.equals(stable))
+                .setStable(rollback)
+                .addOutgoing(stable);
+        // What the trial has compared so far shows nothing.
+        return (RolloutRecords.isOnTrial(record) ? setStage(next, Stage.UNCHECKED) : next).build();
     }
 
     private RolloutRecord proposeNextStage(
@@ -465,7 +509,7 @@ public final class Rollout {
         boolean rejected = next.getUndone() || (next.getProvenCount() == 1 && history.hasOnlyFailed(stable));
         RolloutRecord.Builder completed = RecordChanges.retainProven(
                 setStage(next, Stage.COMPLETE).build(), other -> !rejected || !other.equals(stable));
-        RecordChanges.addProven(completed, policy);
+        RecordChanges.addProven(completed, policy, !history.hasResult(version));
         return (rejected || history.hasResult(version) ? completed.clearStable() : completed).build();
     }
 }

@@ -312,7 +312,11 @@ public final class WorkerTracker {
 
     private Replica applyStatus(Occupancy occupancy, ModelState model, ReplicaStatus status) {
         WorkerState worker = occupancy.getWorker();
-        ReplicaVersion version = RolloutRecords.getVersion(status);
+        ReplicaVersion version = ReplicaVersion.newBuilder()
+                .setDigest(status.getDigest())
+                .setRuntime(status.getRuntime().isEmpty() ? model.getPolicy().getRuntime() : status.getRuntime())
+                .setMemoryBytes(status.getMemoryBytes())
+                .build();
         Replica replica = occupancy.findByVersion(status.getModel(), version);
         boolean known = replica != null && replica.getVersion().equals(version);
         if (replica == null || !known) {
