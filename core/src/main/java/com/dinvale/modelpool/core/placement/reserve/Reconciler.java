@@ -87,7 +87,8 @@ public final class Reconciler {
         TargetLayout layout = new TargetLayout(state, selectNeededSteps(), _ -> true, Reserve::of);
         boolean planned = true;
         for (ModelState model : reserved) {
-            PendingCause cause = new ReserveGrowth(state, layout, model).restoreReserve();
+            PendingCause cause =
+                    isIntact(model) ? PendingCause.NONE : new ReserveGrowth(state, layout, model).restoreReserve();
             planned &= cause != PendingCause.DEFERRED;
             newlyBlocked |= cause == PendingCause.NO_CAPACITY && cause != model.getPendingCause(Purpose.RESERVE);
             setPendingCause(model, Purpose.RESERVE, cause);
@@ -108,6 +109,16 @@ public final class Reconciler {
                 setPendingCause(model, Purpose.RESERVE, PendingCause.DEFERRED);
             }
         }
+    }
+
+    /** Most reserves that are due lack nothing, and this check copies none of their workers into the layout. */
+    private boolean isIntact(ModelState model) {
+        return state.isReserveSatisfied(
+                model,
+                replica -> replica.isReady()
+                        && replica.getWorker().isSchedulable()
+                        && !replica.isOutdated()
+                        && !state.mustMigrate(replica));
     }
 
     private void applyRules(List<Rule> rules, ModelState model) {
