@@ -125,7 +125,7 @@ final class PinnedReplicaChecker {
 
     /**
      * The simulated operator's changes skip admission, so a pool can lack capacity without a lost worker. A move counts as
-     * feasible if more workers could take the victim than the critical reserves could have booked, and none of its loads fails.
+     * feasible if more workers could take the victim than the incomplete reserves could have booked, and none of its loads fails.
      */
     private boolean isPreemptionNecessary(
             String workerId, ModelPolicy victim, PolicySnapshot policy, ClusterInspector inspector) {
@@ -146,8 +146,9 @@ final class PinnedReplicaChecker {
                 .count();
         return (failure != null && failure.ageSeconds() <= FAILURE_EXPIRY_SECONDS)
                 || destinationCount
-                        <= incomplete.stream()
-                                .mapToDouble(model -> countUnplacedParts(model, workers))
+                        <= policy.getPolicy().getModelsList().stream()
+                                .mapToDouble(model -> countUnplacedParts(
+                                        model, workers, model.equals(victim) || incomplete.contains(model)))
                                 .sum();
     }
 
@@ -178,8 +179,9 @@ final class PinnedReplicaChecker {
                                 + moved.getReservedShare();
     }
 
-    /** Returns the replicas and slots of {@code model} that no usable worker has been assigned, less the one that preempts. */
-    private static double countUnplacedParts(ModelPolicy model, List<ClusterInspector.WorkerView> workers) {
+    /** Returns the replicas and slots of {@code model} that no usable worker has been assigned, less one if it is {@code involved} in the preemption. */
+    private static double countUnplacedParts(
+            ModelPolicy model, List<ClusterInspector.WorkerView> workers, boolean involved) {
         List<ReplicaStatus> placed = workers.stream()
                 .filter(PinnedReplicaChecker::isUsable)
                 .flatMap(worker -> listPinned(worker).stream())
@@ -192,9 +194,10 @@ final class PinnedReplicaChecker {
                                 model.getReserveReplicas() - placed.size(),
                                 model.getReserveSlots()
                                         - placed.stream()
-                                                .mapToInt(ReplicaStatus::getExclusiveSlots)
+                                                .mapToDouble(replica ->
+                                                        replica.getExclusiveSlots() + replica.getReservedShare())
                                                 .sum())
-                        - 1);
+                        - (involved ? 1 : 0));
     }
 
     /** A terminating worker is about to exit, so its replicas do not count. */

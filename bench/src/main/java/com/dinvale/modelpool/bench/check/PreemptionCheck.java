@@ -58,7 +58,20 @@ final class PreemptionCheck {
     private boolean hasAlternative(int critical, String id) {
         Map<String, Set<Integer>> layout = new HashMap<>(pinnedByWorker);
         layout.put(id, listPinnedModels(before, id));
-        return canPlace(layout, critical, new HashSet<>(Set.of(critical)));
+        int[] assignedCounts = new int[workload.getModels().size()];
+        pinnedByWorker.values().forEach(pinned -> pinned.forEach(model -> assignedCounts[model]++));
+        // Free capacity is not available for a move while another reserve waits for it, so no model may then move.
+        boolean awaited = IntStream.range(0, assignedCounts.length)
+                .anyMatch(model -> !getGroup(model).hasCriticalPriority()
+                        && assignedCounts[model] < getGroup(model).minReplicas());
+        return canPlace(
+                layout,
+                critical,
+                awaited
+                        ? IntStream.range(0, assignedCounts.length)
+                                .boxed()
+                                .collect(Collectors.toCollection(HashSet::new))
+                        : new HashSet<>(Set.of(critical)));
     }
 
     /** Searches for free capacity, or for a replica whose move frees some. It moves each model and changes each worker once. */

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -194,6 +196,28 @@ class PendingStepsTest {
 
         assertThat(pool.describeModel("critical").replicas().loading()).isEqualTo(1);
         assertThat(pool.listEvents()).noneMatch(event -> event.kind() == PlacementEvent.Kind.UNPIN);
+    }
+
+    /** The other reserves lose replicas too, so a move into the remaining capacity would gain them nothing. */
+    @Test
+    void criticalReserveIsRestoredWithinOneLoadWhenAFullPoolLosesAZone() {
+        for (String zone : List.of("a", "b", "c")) {
+            pool.addWorkers(
+                    20,
+                    SimulatedPool.createSpec(2, 1000, 3).toBuilder()
+                            .setZone(zone)
+                            .build());
+        }
+        pool.advanceSeconds(1);
+        pool.addModels(Stream.concat(
+                        Stream.of(createModel("critical", Priority.CRITICAL, 24, 24)),
+                        IntStream.range(0, 20).mapToObj(index -> createModel("other-" + index, Priority.BULK, 3.5, 7)))
+                .toArray(ModelPolicy.Builder[]::new));
+        pool.waitUntilSettled();
+
+        List.copyOf(pool.workersById.values()).subList(0, 20).forEach(SimulatedWorker::kill);
+
+        assertThat(pool.advanceUntil(() -> pool.isReserveSatisfied("critical"))).isLessThan(3.5);
     }
 
     /** The worker restarts while its replica's replacement loads, so the reserve is restored twice. */

@@ -120,6 +120,7 @@ final class FreeCapacitySearch {
         return zones.computeIfAbsent(entry.getZone(), _ -> new Zone());
     }
 
+    /** Returns whether the worker counts toward the size of the sample. */
     private boolean rankWorker(WorkerState worker) {
         Node node = layout.findNode(worker);
         Candidate candidate = node == null || rankedNodes.contains(node) ? null : evaluateNode(node);
@@ -131,7 +132,11 @@ final class FreeCapacitySearch {
             return false;
         }
         rankedNodes.add(node);
-        return getZone(candidate.entry()).candidates.add(candidate);
+        getZone(candidate.entry()).candidates.add(candidate);
+        // A critical replica without its slots would wait for a move, so such a worker does not fill the sample.
+        return !reserve.critical()
+                || candidate.inheritsSlots()
+                || candidate.entry().computeCapacity().spareSlots() >= Math.min(1, slotsPerReplica);
     }
 
     /** Books up to {@code maxCount} replicas until they cover {@code shortfall}, and returns the rest of it. */

@@ -9,6 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Completes the reserves that free capacity cannot hold: by moves, and if none helps, a critical one by preemption. */
@@ -34,8 +36,11 @@ final class ReserveRepair {
                 reserves.stream().sorted(Reserve.PLACEMENT_ORDER).toList();
         boolean critical = ordered.stream().anyMatch(reserve -> reserve.critical() && !isComplete(reserve));
         Set<List<Step>> bases = new LinkedHashSet<>(List.of(critical ? selectCriticalSteps(booked) : booked));
-        bases.addAll(
-                List.of(booked, booked.subList(0, Math.min(booked.size(), layout.getInheritedCount())), List.of()));
+        bases.addAll(List.of(
+                booked,
+                selectCriticalSteps(booked),
+                booked.subList(0, Math.min(booked.size(), layout.getInheritedCount())),
+                List.of()));
         layout.setCause(critical ? Step.Cause.CRITICAL_MOVE : Step.Cause.MOVE);
         LayoutSearch.Failure failure = null;
         for (List<Step> base : bases) {
@@ -89,7 +94,11 @@ final class ReserveRepair {
         return layout.getSteps().size() > stepCount;
     }
 
-    /** The steps of the other reserves are withdrawn only if that gains something, and are booked again if still valid. */
+    /**
+     * Runs when not every reserve fits. Moves then use only the capacity that no other reserve has booked: to take that
+     * for a move would leave those reserves as short as a preemption does, and the critical one would wait for a second
+     * load. The slots are restored also if not every replica fits.
+     */
     private boolean repairCriticalReserves(Set<Reserve> reserves) {
         List<Reserve> critical = reserves.stream()
                 .filter(Reserve::critical)
@@ -97,17 +106,20 @@ final class ReserveRepair {
                 .toList();
         List<Step> booked = List.copyOf(layout.getSteps());
         double missingBefore = sumShortfalls(critical);
-        layout.replaceSteps(selectCriticalSteps(booked));
         layout.setCause(Step.Cause.CRITICAL_MOVE);
-        if (critical.size() == reserves.size()
-                || !layout.hasTotalCapacity(Set.copyOf(critical))
-                || LayoutSearch.completeReserves(state, layout, critical, LayoutSearch.Mode.REPAIR) != null) {
-            critical.forEach(this::growCriticalReserve);
+        boolean complete = critical.size() < reserves.size()
+                && layout.hasTotalCapacity(Set.copyOf(critical))
+                && LayoutSearch.completeReserves(state, layout, critical, LayoutSearch.Mode.REPAIR) == null;
+        for (Reserve reserve : complete ? List.<Reserve>of() : critical) {
+            Shortfall required = computeRequired(reserve);
+            if (growByMoves(reserve, reserve.replicaCount())) {
+                // The slots that a preempted replica leaves free are not worth the wait for a move either.
+                if (growByPreemption(reserve, required.replicaCount(), 0) || growByMoves(reserve, 0)) {
+                    growByPreemption(reserve, 0, required.slots());
+                }
+            }
         }
         if (sumShortfalls(critical) < missingBefore) {
-            layout.bookSteps(booked.stream()
-                    .filter(step -> !step.servesCriticalReserve())
-                    .toList());
             return true;
         }
         layout.replaceSteps(booked);
@@ -121,13 +133,10 @@ final class ReserveRepair {
                 .sum();
     }
 
-    /**
-     * Preempts only where no move helps, and not for the replicas that still serve or load on a worker that they are to leave. The
-     * slots are restored also if not every replica fits.
-     */
-    private void growCriticalReserve(Reserve reserve) {
+    /** Nothing is preempted for the replicas that still serve or load on a worker that they are to leave. */
+    private Shortfall computeRequired(Reserve reserve) {
         ModelState model = Objects.requireNonNull(state.findModel(reserve.name()));
-        Shortfall required = Shortfall.computeForReserve(
+        return Shortfall.computeForReserve(
                 model,
                 state.selectReplicas(
                         model,
@@ -135,12 +144,22 @@ final class ReserveRepair {
                                 && replica.isInService()
                                 && !replica.getWorker().isTerminating()
                                 && (state.mustMigrate(replica) || replica.isOverdue())));
-        if (growByMoves(reserve, reserve.replicaCount())) {
-            new LayoutSearch(state, layout, LayoutSearch.Mode.PREEMPT).growReserve(reserve, required.replicaCount(), 0);
-            if (growByMoves(reserve, 0)) {
-                new LayoutSearch(state, layout, LayoutSearch.Mode.PREEMPT).growReserve(reserve, 0, required.slots());
-            }
-        }
+    }
+
+    /** Takes the capacity of the other reserves' steps before that of their replicas, and books the rest of those steps again. */
+    private boolean growByPreemption(Reserve reserve, int replicaCount, double slots) {
+        // A move's release may rely on any earlier step of its model.
+        Set<Reserve> retained = layout.getSteps().stream()
+                .filter(step -> step.servesCriticalReserve() && !step.preempts())
+                .map(Step::getReserve)
+                .collect(Collectors.toSet());
+        Predicate<Step> kept = step -> step.servesCriticalReserve() || retained.contains(step.getReserve());
+        List<Step> withdrawn = layout.getSteps().stream().filter(kept.negate()).toList();
+        layout.replaceSteps(layout.getSteps().stream().filter(kept).toList());
+        boolean gained =
+                new LayoutSearch(state, layout, LayoutSearch.Mode.PREEMPT).growReserve(reserve, replicaCount, slots);
+        layout.bookSteps(withdrawn);
+        return gained;
     }
 
     /** Returns false if the search was still finding moves when it ran out of visits, so that the next may find more. */

@@ -30,7 +30,7 @@ import java.util.function.Predicate;
 /**
  * Applies the steps of a {@link TargetLayout} that are due in one round. A growth waits for the earlier releases on its
  * worker, and for the load budget. A release waits for the earlier steps of its model, and until the workers have
- * confirmed what replaces it. The first step waits for no other, so the steps cannot deadlock.
+ * confirmed what replaces it; a preemption waits only for the earlier releases. The first step waits for no other, so the steps cannot deadlock.
  */
 final class StepExecutor {
     private enum Outcome {
@@ -58,10 +58,12 @@ final class StepExecutor {
         Set<Node> releasingNodes = new HashSet<>();
         Set<Entry> waitingEntries = new HashSet<>();
         Set<String> waitingModels = new HashSet<>();
+        Set<String> releasingModels = new HashSet<>();
         for (Step step : steps) {
             Entry entry = step.entry();
             boolean blocked = step.isRelease()
-                    ? waitingModels.contains(entry.reserve.name())
+                    ? waitingEntries.contains(entry)
+                            || (step.preempts() ? releasingModels : waitingModels).contains(entry.reserve.name())
                     : releasingNodes.contains(entry.node) || waitingEntries.contains(entry);
             Outcome outcome = blocked || !entry.getWorker().isAssignable() ? Outcome.WAITING : applyStep(step);
             if (outcome == Outcome.WAITING) {
@@ -73,6 +75,7 @@ final class StepExecutor {
                 waitingModels.add(entry.reserve.name());
                 if (step.isRelease()) {
                     releasingNodes.add(entry.node);
+                    releasingModels.add(entry.reserve.name());
                 }
             }
         }
