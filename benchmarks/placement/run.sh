@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs the planner against simulated workers. JAVA_HOME must name a JDK 25.
 #   run.sh reactions                                   packing and reaction times, in virtual time
+#   run.sh zone-loss                                   when a critical reserve is restored after the loss of a zone, in virtual time
 #   run.sh surge SLOWDOWN INVOICE_RATE                 when the loads of month-end are planned on 100 unequal machines
 #   run.sh long-tail STARTS_PER_SECOND                 that scenario with every request; 0 is unlimited process starts
 #   run.sh rounds SCALE SMALL_MODELS PINNED_REPLICAS [UNRESERVED_MODELS]
@@ -9,11 +10,12 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 case "${1:-}:$#" in
   reactions:1) class=ReactionBenchmark ;;
+  zone-loss:1) class=ZoneLossBenchmark ;;
   surge:3) class=SurgeRun ;;
   long-tail:2) class=LongTailBenchmark ;;
   rounds:[45]) class=PlannerBenchmark ;;
   *)
-    echo "usage: $0 reactions | surge SLOWDOWN INVOICE_RATE | long-tail STARTS_PER_SECOND | rounds SCALE SMALL_MODELS PINNED_REPLICAS [UNRESERVED_MODELS]" >&2
+    echo "usage: $0 reactions | zone-loss | surge SLOWDOWN INVOICE_RATE | long-tail STARTS_PER_SECOND | rounds SCALE SMALL_MODELS PINNED_REPLICAS [UNRESERVED_MODELS]" >&2
     exit 2
     ;;
 esac

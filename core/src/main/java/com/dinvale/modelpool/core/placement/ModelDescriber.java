@@ -252,7 +252,14 @@ final class ModelDescriber {
         // Less than a thousandth of the offered rate is the decayed remainder of earlier refusals.
         if (Math.max(shortfallRate, traffic.quotaRefusalRate()) <= traffic.offeredRate() / 1000
                 || model.getDemand().isIdle(nowNanos)) {
-            return new Limit("none", "no request is being refused");
+            int excludedCount = countReplicas(replica -> !replica.getWorker().isSelectedBy(model));
+            return new Limit(
+                    "none",
+                    "no request is being refused"
+                            + (excludedCount == 0
+                                    ? ""
+                                    : ", but " + excludedCount
+                                            + " replicas are on workers that worker_selector excludes, until a selected worker has loaded a replacement"));
         }
         if (traffic.quotaRefusalRate() >= shortfallRate) {
             return new Limit(

@@ -116,6 +116,19 @@ class WorkerSelectorTest {
     }
 
     @Test
+    void busyReplicaWithoutASelectedWorkerKeepsServingAndIsDescribed() {
+        pool.addModels(createModel(Priority.STANDARD, 0, "true"));
+        pool.ratesByModel.put("model", 1.0);
+        pool.advanceSeconds(5);
+
+        pool.updateModel("model", model -> model.putWorkerSelector("spot", "never"));
+        pool.advanceSeconds(10);
+
+        assertThat(pool.listReady("model")).hasSize(1);
+        assertThat(pool.describeModel("model").explanation()).contains("workers that worker_selector excludes");
+    }
+
+    @Test
     void describeNamesASelectorThatMatchesNoWorker() {
         pool.addModels(createModel(Priority.STANDARD, 0, "never"));
         pool.ratesByModel.put("model", 10.0);
