@@ -1,5 +1,7 @@
 # Repacking: one search for every move of a pinned replica
 
+The search described here is still in use. The classes around it were replaced by [one reconciler](placement-reconciler.md).
+
 ## Problem
 
 Eight bugs had one cause. The planner's rules placed replicas in free capacity, and three separate approximations dealt with

@@ -13,6 +13,8 @@ Seed 1,788 then showed that `ChangeCheck` accepted a lower `max_replicas` by dro
 Seed 389 passes since [a restored reserve stays whole](move-breaks-restored-reserve.md), probably because it no longer reaches the layout that needed such moves and a preemption together.
 All 2,500 seeds pass.
 
+When no short chain helps, a further search now tries to move each replica once, like the search for an augmenting path in a matching. It finds chains of up to 24 moves.
+
 **No fix is possible** for every layout: the problem contains bin packing, and a search must fit in a planning round. Adding a worker helps.
 
-**Test:** those seeds of `RepackingPropertyTest`, and `RepackingTest.reserveIsPlacedAfterAChainOfSixMoves`. `reserveIsPlacedAfterAChainOfTwelveMoves` is expected to fail.
+**Test:** those seeds of `RepackingPropertyTest`, and `RepackingTest.reserveIsPlacedAfterAChainOfSixMoves` and `reserveIsPlacedAfterAChainOfTwelveMoves`.

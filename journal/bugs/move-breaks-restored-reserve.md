@@ -8,4 +8,4 @@
 
 **Fix:** A release also keeps a reserve that has become whole since. Otherwise the plan is dropped.
 
-**Test:** `SimulationTest.moveBreaksNoReserveThatItHasMadeWhole`.
+**Test:** `StepExecutorTest` has the state that the seeds reached. They replay those runs only on 0.4.0.

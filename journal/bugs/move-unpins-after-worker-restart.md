@@ -10,4 +10,4 @@ loaded a replica on a third worker, and 0.6 s later unpinned the one that had su
 
 **Fix:** A release also keeps a replica count that has become whole. Otherwise the plan is dropped, and made again from the new layout.
 
-**Tests:** `MigrationPlanTest`, `SimulationTest.restartOfAWorkerUnpinsNoReplicaOnAnother`.
+**Tests:** `StepExecutorTest` has the state that the seed reached, and `PendingStepsTest.restartOfATerminatingWorkerDuringADrainUnpinsNoSurvivingReplica` its faults. The seed itself replays that run only on 0.4.0.
