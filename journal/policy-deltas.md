@@ -29,7 +29,8 @@ readers use it, so a revision copies one array of references.
 A hash of the entry would need no stored field, but scripts expect a revision to rise and to appear in `history`. So
 `ModelPolicy.revision` is the pool's revision that last changed the model's entry. It is assigned in one place,
 `Commands.createPolicyChange`, so that replacing the whole pool or restoring a backup also makes a stale writer fail. The
-progress of a rollout does not change it. A model that 0.4.0 stored has none, and shows 1.
+progress of a rollout does not change it. A model that 0.4.0 stored has none, and shows the revision at the
+leader's election ([why](bugs/upgrade-loses-model-update.md)).
 
 The guard against a slow request that reverts a later one was global. With independent writers it would have refused any change
 that waited over 1 s for the store, so `ArrivalOrder` keeps it by model.

@@ -11,9 +11,12 @@ import tools.jackson.databind.json.JsonMapper;
 public final class ModelEntry {
     private ModelEntry() {}
 
-    /** A model that was stored without a revision has 1, at which a pool never has a model. */
-    public static long getRevision(ModelPolicy model) {
-        return Math.max(1, model.getRevision());
+    /**
+     * A leader of release 0.4.0 stores no revision. Such a model has {@code termStartRevision}, the pool's revision when the
+     * current leader was elected, which differs after any change under another leader.
+     */
+    public static long getRevision(ModelPolicy model, long termStartRevision) {
+        return model.getRevision() == 0 ? termStartRevision : model.getRevision();
     }
 
     /** Returns {@code next} with the revision of {@code previous} if their entries are equal, and else with {@code revision}. */
@@ -51,9 +54,9 @@ public final class ModelEntry {
     }
 
     /** Returns the entry as maps, lists and scalars. */
-    public static Map<String, Object> formatTree(ModelPolicy model) {
+    public static Map<String, Object> formatTree(ModelPolicy model, long termStartRevision) {
         Map<String, Object> tree = new LinkedHashMap<>();
-        tree.put("revision", getRevision(model));
+        tree.put("revision", getRevision(model, termStartRevision));
         tree.putAll(ModelSchema.formatModel(model));
         return tree;
     }

@@ -51,6 +51,7 @@ public final class PoolRoutes {
     private final Executor executor;
     private final UnconfirmedChanges unconfirmed;
     private final long termStartNanos;
+    private final long termStartRevision;
     private final ArrivalOrder arrivals;
 
     /** A request that replaces the pool. {@code entry} is null in a dry run. */
@@ -81,6 +82,7 @@ public final class PoolRoutes {
         this.executor = executor;
         unconfirmed = new UnconfirmedChanges(writer);
         termStartNanos = clock.getAsLong();
+        termStartRevision = writer.getState().policy().getRevision();
         arrivals = new ArrivalOrder(termStartNanos);
     }
 
@@ -183,7 +185,8 @@ public final class PoolRoutes {
     }
 
     private CompletableFuture<?> getModel(String name) {
-        return CompletableFuture.completedFuture(ModelEntry.formatTree(requireModel(writer.getState(), name)));
+        return CompletableFuture.completedFuture(
+                ModelEntry.formatTree(requireModel(writer.getState(), name), termStartRevision));
     }
 
     private CompletableFuture<?> putPool(AdminRequest request) {
@@ -215,7 +218,7 @@ public final class PoolRoutes {
                         request,
                         List.of(ModelEntry.parseJson(name, readBody(request))),
                         null,
-                        new ChangeScope.SingleModel(name)));
+                        new ChangeScope.SingleModel(name, termStartRevision)));
     }
 
     /** A repeated request also waits for the fence, so that its 404 is as final as a 200. */
@@ -229,7 +232,7 @@ public final class PoolRoutes {
                                 true,
                                 false,
                                 null,
-                                new ChangeScope.SingleModel(name)))
+                                new ChangeScope.SingleModel(name, termStartRevision)))
                 .thenApply(reply -> {
                     if (reply instanceof ChangeResult result && result.changes().isEmpty()) {
                         throw createAbsenceFailure(name);
@@ -378,9 +381,9 @@ public final class PoolRoutes {
     }
 
     /** Returns the revision that the next change of the same scope takes as {@code If-Match}. */
-    private static long selectRevision(PolicySnapshot policy, ChangeScope scope) {
-        ModelPolicy model = scope instanceof ChangeScope.SingleModel(String name) ? policy.findModel(name) : null;
-        return model == null ? policy.getRevision() : ModelEntry.getRevision(model);
+    private long selectRevision(PolicySnapshot policy, ChangeScope scope) {
+        ModelPolicy model = scope instanceof ChangeScope.SingleModel single ? policy.findModel(single.name()) : null;
+        return model == null ? policy.getRevision() : ModelEntry.getRevision(model, termStartRevision);
     }
 
     /** Accepts a revision with or without the quotes of an entity tag. */

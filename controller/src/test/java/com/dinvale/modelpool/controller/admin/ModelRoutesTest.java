@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.PoolChange.StaleRevisionException;
@@ -30,7 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Changes of single models and merges, in a pool with the models {@code a} and {@code b} at revision 2. */
 class ModelRoutesTest implements StateWriter {
-    private final RouteTable routes = new RouteTable();
+    private RouteTable routes;
     private final List<Runnable> delayedLookups = new ArrayList<>();
     private ReplicatedState state =
             ReplicatedState.parseState(ReplicatedState.createInitial("cluster", HistoryEntry.getDefaultInstance()));
@@ -41,6 +42,12 @@ class ModelRoutesTest implements StateWriter {
 
     @BeforeEach
     void createPool() {
+        beginTerm();
+        sendRequest("PUT", "/v1/pool", "", formatPool(formatModel("a", 'a', 1), formatModel("b", 'b', 1)));
+    }
+
+    private void beginTerm() {
+        routes = new RouteTable();
         ArtifactLookup store = new ArtifactLookup(
                 digests -> digests.stream()
                         .collect(Collectors.toMap(
@@ -67,7 +74,6 @@ class ModelRoutesTest implements StateWriter {
                         () -> clockNanos,
                         Runnable::run)
                 .registerRoutes(routes);
-        sendRequest("PUT", "/v1/pool", "", formatPool(formatModel("a", 'a', 1), formatModel("b", 'b', 1)));
     }
 
     @Test
@@ -165,6 +171,34 @@ class ModelRoutesTest implements StateWriter {
         assertThat(state.policy().getPolicy().getModelsList())
                 .extracting(ModelPolicy::getName)
                 .containsExactlyInAnyOrder("a", "b", "c");
+    }
+
+    @Test
+    void changeUnderALeaderThatStoresNoRevisionsIsNotOverwritten() {
+        setRateWithoutRevision(2);
+        String stale =
+                sendRequest("GET", "/v1/pool/models/a", "", "").path("revision").asString();
+        setRateWithoutRevision(3);
+
+        assertStale("PUT", "/v1/pool/models/a", stale, formatModel("a", 'a', 9));
+
+        String current =
+                sendRequest("GET", "/v1/pool/models/a", "", "").path("revision").asString();
+        sendRequest("PUT", "/v1/pool/models/b", "", formatModel("b", 'b', 7));
+        sendRequest("PUT", "/v1/pool/models/a", current, formatModel("a", 'a', 9));
+        assertStale("PUT", "/v1/pool/models/a", current, formatModel("a", 'a', 8));
+    }
+
+    /** Changes model {@code a} as a leader of release 0.4.0 does, and elects a leader of this release. */
+    private void setRateWithoutRevision(int rate) {
+        PolicyUpdate.Builder update = state.policy().createEmptyUpdate().toBuilder();
+        update.getPolicyBuilder()
+                .addModels(state.policy().findModel("a").toBuilder()
+                        .clearRevision()
+                        .setQuotaRate(rate));
+        state = state.applyCommand(
+                StateCommand.newBuilder().setPolicyUpdate(update).build());
+        beginTerm();
     }
 
     @Test

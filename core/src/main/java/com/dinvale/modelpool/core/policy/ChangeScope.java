@@ -96,16 +96,20 @@ public sealed interface ChangeScope {
         }
     }
 
-    /** One model, which the change sets or removes. Its revision is the model's own, and 0 if there is no such model. */
-    record SingleModel(String name) implements ChangeScope {
+    /** One model, which the change sets or removes. Its revision is the model's own, and 0 if there is no such model.
+     *
+     * @param termStartRevision as for {@link ModelEntry#getRevision}
+     */
+    record SingleModel(String name, long termStartRevision) implements ChangeScope {
         @Override
         public void checkRevision(PolicySnapshot current, List<Revocation> revocations, long expectedRevision) {
             ModelPolicy model = current.findModel(name);
-            if (expectedRevision != (model == null ? 0 : ModelEntry.getRevision(model))) {
+            if (expectedRevision != (model == null ? 0 : ModelEntry.getRevision(model, termStartRevision))) {
                 throw new StaleRevisionException("revision is " + expectedRevision + ", but "
                         + (model == null
                                 ? "the pool has no model '" + name + "'"
-                                : "model '" + name + "' is at revision " + ModelEntry.getRevision(model))
+                                : "model '" + name + "' is at revision "
+                                        + ModelEntry.getRevision(model, termStartRevision))
                         + "; get the model again and repeat the edit");
             }
         }
