@@ -116,6 +116,15 @@ class FetchReroutingTest {
                 .forEach(this::assertIntact);
     }
 
+    /** Ten workers have two readers of the store. */
+    @Test
+    void stripeOfASlowReaderIsReadByAnother() {
+        addWorkerBehindRelay("", TransferScheme.SWARM, SLOW_BYTES_PER_SECOND).acquire(artifact, Priority.STANDARD);
+        TransferFleet.waitUntil(() -> relay.countConnections() > 0);
+
+        assertWorkersLoad(TransferScheme.SWARM, 9);
+    }
+
     @Test
     void slowSeedIsReplacedWithoutALeader() {
         Worker seed = fleet.addWorker(TransferScheme.CHAIN, 0);

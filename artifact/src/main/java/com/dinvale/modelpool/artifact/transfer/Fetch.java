@@ -28,6 +28,9 @@ final class Fetch implements ChunkSource.Listener {
     /** Without progress for this long, the fetch fails if the store does. */
     private static final long STORE_OUTAGE_NANOS = 10_000_000_000L;
 
+    /** Without progress for this long, a reader of the store no longer leaves any chunk to the other readers. */
+    private static final long STRIPE_TIMEOUT_NANOS = 500_000_000;
+
     private static final long FAILURE_NANOS = 120_000_000_000L;
     /** Of a leaf or a prefetch: half of what four peers allow, which delays requests less (journal/swarm-leaves.md). */
     private static final int REDUCED_WINDOW_CHUNKS = 4;
@@ -158,6 +161,7 @@ final class Fetch implements ChunkSource.Listener {
         trackerWaitNanos = 0;
         if (sources.isEmpty() || stalledNanos >= REPLAN_NANOS) {
             leaf = false;
+            sources.setStripe(0, 0);
             String spare = sparePeers.poll();
             replaceSources(spare == null ? List.of() : List.of(spare), spare == null);
         }
@@ -172,6 +176,7 @@ final class Fetch implements ChunkSource.Listener {
         }
         trackerWaitNanos = 0;
         leaf = reply.getLeaf();
+        sources.setStripe(reply.getStripeIndex(), reply.getStripeCount());
         sparePeers.clear();
         sparePeers.addAll(reply.getSparePeersList());
         // A reply may have crossed the report of a failure.
@@ -448,6 +453,9 @@ final class Fetch implements ChunkSource.Listener {
         trackerWaitNanos = Math.max(0, trackerWaitNanos - elapsedNanos);
         if (ended) {
             return;
+        }
+        if (stalled && stalledNanos >= STRIPE_TIMEOUT_NANOS) {
+            sources.abandonStripe();
         }
         switch (monitor.onTick(elapsedNanos, receivedBytes, stalled, countRemainingBytes())) {
             case REQUEST_TRIAL -> requestTrial();

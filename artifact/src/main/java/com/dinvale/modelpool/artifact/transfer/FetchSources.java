@@ -23,6 +23,9 @@ final class FetchSources {
     private final List<ChunkSource> sources = new ArrayList<>();
     private @Nullable ChunkManifest manifest;
     private ChunkPicker picker = new ChunkPicker(0);
+    private int stripeIndex;
+    private int stripeCount = 1;
+    private boolean stripeAbandoned;
 
     FetchSources(ChunkSource.Listener listener, Downloader downloader, CacheEntry entry, TransferScheme scheme) {
         this.listener = listener;
@@ -34,6 +37,25 @@ final class FetchSources {
     void setManifest(ChunkManifest known) {
         manifest = known;
         picker = new ChunkPicker(known.getChunkCount());
+    }
+
+    /** Limits what a swarm's member reads from the store to one of {@code count} parts; 0 means no limit. */
+    void setStripe(int index, int count) {
+        boolean limited = count > 0 && !stripeAbandoned;
+        stripeIndex = limited ? index : 0;
+        stripeCount = limited ? count : 1;
+    }
+
+    /**
+     * Called while no chunk arrives. If the fetch has read its stripe, then another reader is slow or gone, so from now on it
+     * reads whatever its peers lack.
+     */
+    void abandonStripe() {
+        List<ChunkSource> readers = listSources(source -> source instanceof StoreSource);
+        if (manifest != null && !readers.isEmpty() && readers.stream().noneMatch(ChunkSource::isAwaitingReply)) {
+            stripeAbandoned = true;
+            setStripe(0, 0);
+        }
     }
 
     boolean isEmpty() {
@@ -147,7 +169,7 @@ final class FetchSources {
                 .filter(Objects::nonNull)
                 .toList();
         return source.getPeerAddress() == null
-                ? picker.pickAbsent(peerChunks, maxCount, ThreadLocalRandom.current())
+                ? picker.pickAbsent(peerChunks, stripeIndex, stripeCount, maxCount, ThreadLocalRandom.current())
                 : picker.pickRare(source.getOfferedChunks(), peerChunks, ThreadLocalRandom.current());
     }
 

@@ -28,13 +28,20 @@ public final class ChunkPicker {
     }
 
     /**
-     * Picks random chunks that no peer has, for a swarm's reader of the store. Several readers thus bring in one copy
-     * together, each at its own rate.
+     * Picks random chunks that no peer has, for a swarm's reader of the store. It reads part {@code stripeIndex} of
+     * {@code stripeCount}, so that the readers together bring in one copy.
      */
-    public @Nullable Range pickAbsent(List<BitSet> peerChunks, int maxCount, RandomGenerator random) {
+    public @Nullable Range pickAbsent(
+            List<BitSet> peerChunks, int stripeIndex, int stripeCount, int maxCount, RandomGenerator random) {
         BitSet candidates = (BitSet) unassigned.clone();
+        candidates.clear(0, getStripeStart(stripeIndex, stripeCount));
+        candidates.clear(getStripeStart(stripeIndex + 1, stripeCount), chunkCount);
         peerChunks.forEach(candidates::andNot);
         return candidates.isEmpty() ? null : assignRun(candidates, drawIndex(candidates, random), maxCount);
+    }
+
+    private int getStripeStart(int stripeIndex, int stripeCount) {
+        return (int) ((long) chunkCount * stripeIndex / stripeCount);
     }
 
     /**

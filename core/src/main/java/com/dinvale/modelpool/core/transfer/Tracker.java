@@ -153,7 +153,7 @@ public final class Tracker {
             holders.fastestFetchNanos =
                     holders.fastestFetchNanos == 0 ? elapsedNanos : Math.min(holders.fastestFetchNanos, elapsedNanos);
             // A fetch that ends during a trial does so through the new source.
-            holders.getZone(peer).getSwarm(fetch).trials.endTrial(fetch, true, scheduler.getNanos());
+            getSwarm(fetch).trials.endTrial(fetch, true, scheduler.getNanos());
         }
         removeHolder(peer, digest);
         peer.cachedDigests.add(digest);
@@ -315,14 +315,14 @@ public final class Tracker {
             return;
         }
         boolean succeeded = trial.getStage() == SourceTrial.Stage.SUCCEEDED;
-        getTrials(fetch).endTrial(fetch, succeeded, scheduler.getNanos());
+        getSwarm(fetch).trials.endTrial(fetch, succeeded, scheduler.getNanos());
         if (succeeded) {
             rerouteFetch(fetch, trial.getPeer());
         }
     }
 
-    private TrialSchedule getTrials(TrackedFetch fetch) {
-        return getHolders(fetch.digest).getZone(fetch.worker).getSwarm(fetch).trials;
+    private Holders.Swarm getSwarm(TrackedFetch fetch) {
+        return getHolders(fetch.digest).getZone(fetch.worker).getSwarm(fetch);
     }
 
     /** Returns a seed of the fetch's zone, else the store, else a seed of another zone; null if the fetch must wait. */
@@ -333,11 +333,11 @@ public final class Tracker {
         boolean seedTried = fetch.triedSources.stream().anyMatch(address -> !address.equals(STORE));
         Peer seed = seedTried ? null : selector.drawTrialSeed(false);
         if (seed == null) {
-            if (!getTrials(fetch).allowsTrial(nowNanos)) {
+            if (!getSwarm(fetch).trials.allowsTrial(nowNanos)) {
                 return null;
             }
             if (!fetch.readsStore && !fetch.triedSources.contains(STORE)) {
-                getTrials(fetch).startTrial(fetch, nowNanos);
+                getSwarm(fetch).trials.startTrial(fetch, nowNanos);
                 return STORE;
             }
             // Bytes between zones cost money, so a fetch that is about as fast as the others stays in its zone.
@@ -347,7 +347,7 @@ public final class Tracker {
             if (seed == null) {
                 return null;
             }
-            getTrials(fetch).startTrial(fetch, nowNanos);
+            getSwarm(fetch).trials.startTrial(fetch, nowNanos);
         }
         seed.trialUntilNanos = nowNanos + RateMonitor.TRIAL_NANOS;
         return seed.address;
@@ -494,8 +494,27 @@ public final class Tracker {
     }
 
     private void sendSources(TrackedFetch fetch) {
+        boolean wasReader = listStoreReaders(fetch).contains(fetch);
         recordRole(fetch);
+        List<TrackedFetch> readers = listStoreReaders(fetch);
+        // A new reader changes every stripe. The stripe of one that has left is read once the swarm stalls.
+        (readers.contains(fetch) && !wasReader ? readers : List.of(fetch)).forEach(each -> sendReply(each, readers));
+    }
+
+    /** Returns the usable readers of the store in the swarm of {@code fetch}, as last recorded. */
+    private List<TrackedFetch> listStoreReaders(TrackedFetch fetch) {
+        return getSwarm(fetch).importers.stream()
+                .filter(peer -> peer.isUsable(scheduler.getNanos()))
+                .map(peer -> Objects.requireNonNull(peer.fetches.get(fetch.digest)))
+                .filter(reader -> reader.readsStore && reader.scheme == TransferScheme.SWARM)
+                .toList();
+    }
+
+    private void sendReply(TrackedFetch fetch, List<TrackedFetch> readers) {
+        int stripeIndex = readers.indexOf(fetch);
         fetch.worker.sender.accept(TrackerReply.newBuilder()
+                .setStripeCount(stripeIndex < 0 ? 0 : readers.size())
+                .setStripeIndex(Math.max(0, stripeIndex))
                 .setDigest(fetch.digest)
                 .addAllPeers(fetch.peers)
                 .setStorePermitted(fetch.readsStore)

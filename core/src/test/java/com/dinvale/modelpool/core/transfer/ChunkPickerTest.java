@@ -15,11 +15,26 @@ class ChunkPickerTest {
         Random random = new Random(1);
         List<BitSet> peerChunks = List.of(BitSet.valueOf(new long[] {0xFF0FL}), BitSet.valueOf(new long[] {7L << 40}));
         BitSet picked = new BitSet();
-        for (ChunkPicker.Range range; (range = picker.pickAbsent(peerChunks, 2, random)) != null; ) {
+        for (ChunkPicker.Range range; (range = picker.pickAbsent(peerChunks, 0, 1, 2, random)) != null; ) {
             picked.set(range.firstIndex(), range.firstIndex() + range.count());
         }
         assertThat(picked.toLongArray()).containsExactly(~(0xFF0FL | 7L << 40));
         assertThat(picker.pickInOrder(8)).isEqualTo(new ChunkPicker.Range(0, 4));
+    }
+
+    @Test
+    void stripesCoverEveryChunkOnce() {
+        Random random = new Random(1);
+        int[] pickCounts = new int[61];
+        for (int stripeIndex = 0; stripeIndex < 7; stripeIndex++) {
+            ChunkPicker picker = new ChunkPicker(pickCounts.length);
+            for (ChunkPicker.Range range; (range = picker.pickAbsent(List.of(), stripeIndex, 7, 4, random)) != null; ) {
+                for (int offset = 0; offset < range.count(); offset++) {
+                    pickCounts[range.firstIndex() + offset]++;
+                }
+            }
+        }
+        assertThat(pickCounts).containsOnly(1);
     }
 
     @Test

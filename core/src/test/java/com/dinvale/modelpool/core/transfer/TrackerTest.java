@@ -106,6 +106,15 @@ class TrackerTest {
     }
 
     @Test
+    void readersOfTheStoreDivideTheArtifactAmongThem() {
+        startFetches(TransferScheme.SWARM, 0, 20);
+        assertThat(replies.values().stream().filter(TrackerReply::getStorePermitted))
+                .allMatch(reply -> reply.getStripeCount() == 4)
+                .extracting(TrackerReply::getStripeIndex)
+                .containsExactlyInAnyOrder(0, 1, 2, 3);
+    }
+
+    @Test
     void protectedWorkersAreLeavesWithFourSourcesAndNoUploads() {
         startFetches(TransferScheme.SWARM, 40, 100);
         List<String> ids = startProtectedFetches(136, createRequest(TransferScheme.SWARM));
