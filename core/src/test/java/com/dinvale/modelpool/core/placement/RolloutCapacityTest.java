@@ -80,6 +80,32 @@ class RolloutCapacityTest {
     @EnumSource(
             value = Priority.class,
             names = {"CRITICAL", "STANDARD"})
+    void drainDuringABlockedRolloutToMoreMemoryLoadsOneReplica(Priority priority) {
+        pool.addWorkers(1, SimulatedPool.createSpec(4, 2048, 3));
+        pool.addWorkers(2, SimulatedPool.createSpec(4, 512, 3));
+        pool.addModels(pool.createModel("model", priority, 400, 30, 2, 2).setStandbyReplicas(0));
+        pool.waitUntilSettled();
+        pool.updateModel("model", model -> model.setMemoryBytes(600 << 20));
+        pool.advanceSeconds(40);
+        assertThat(pool.describeModel("model").rollout().phase()).isEqualTo("rolling");
+        SimulatedWorker drained = pool.listHolders("model").stream()
+                .filter(worker -> worker.listReady("model").getFirst().getMemoryBytes() == 400 << 20)
+                .findFirst()
+                .orElseThrow();
+        int loadCount = pool.loadCount;
+
+        pool.updatePolicy(policy -> policy.addCordonedWorkers(drained.id));
+        pool.advanceSeconds(20);
+
+        assertThat(pool.loadCount - loadCount).as("loads").isOne();
+        assertThat(drained.listReady("model")).isEmpty();
+        assertThat(pool.isReserveSatisfied("model")).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = Priority.class,
+            names = {"CRITICAL", "STANDARD"})
     void canaryGivesWayToTheReserveOfAnotherModel(Priority priority) {
         pool.addWorkers(3, SimulatedPool.createSpec(2, 1024, 1));
         pool.addModels(

@@ -150,8 +150,11 @@ final class ReleaseRules {
         }
         boolean surplus = state.isReserveSatisfied(
                 model, replica -> replica.isServing() && !state.mustMigrate(replica) && !replica.isOutdated());
+        // While a larger version rolls out, a replica that must move is replaced by one of the outdated version.
+        boolean moving =
+                !state.isReserveSatisfied(model, replica -> replica.isServing() && !state.mustMigrate(replica));
         return loading.stream()
-                .filter(replica -> surplus || isReplaced(state, replica))
+                .filter(replica -> surplus || (moving ? state.mustMigrate(replica) : isReplaced(state, replica)))
                 .<Action>map(replica ->
                         new Action.Evict(replica, Eviction.Cause.SCALED_IN, "the reserve does not need this load"))
                 .toList();
