@@ -4,6 +4,7 @@
 Usage: save_release_data.py MODELPOOL_EXECUTABLE OUTPUT.zip
 
 Every controller receives a snapshot, takes a later one and restarts, which stalls those of release 0.2.1.
+One model has completed a rollout. From release 0.4.0, another has halted one, and a third holds a canary.
 """
 
 import contextlib
@@ -22,6 +23,7 @@ from pathlib import Path
 EXECUTABLE, OUTPUT = sys.argv[1:]
 DIRECTORY = Path(tempfile.mkdtemp())
 HEADER = json.dumps({"compute_ms": 1, "load_ms": 0, "compute": "wait", "key": "approved"})
+rollout_models: dict[str, object] = {}
 
 
 def run_command(*arguments):
@@ -51,7 +53,34 @@ def push_model(header):
 def write_pool(digest, rates):
     for rate in rates:
         model = {"name": "triage", "approved_digests": [digest], "quota": {"rate": rate}, "reserve": {"replicas": 1}}
-        call_http("controller-0", "/v1/pool", {"models": [model]}, "PUT")
+        call_http("controller-0", "/v1/pool", {"models": [model, *rollout_models.values()]}, "PUT")
+
+
+def roll_out(name, header, *options):
+    """Returns the new digest once its rollout has ended. The earlier one stays approved."""
+    digest = push_model(header)
+    run_command("rollout", "start", name, digest, "--approve", *options)
+    subprocess.run([EXECUTABLE, "rollout", "status", name, "--wait", "--dir", DIRECTORY], check=name != "halted")
+    return digest
+
+
+def create_rollouts(triage_digest):
+    """Returns the digests that answer for each model."""
+    has_records = subprocess.check_output([EXECUTABLE, "--version"], text=True).split()[-1] >= "0.4.0"
+    first_digests = {}
+    for name in ("completed", "halted", "held") if has_records else ("completed",):
+        first_digests[name] = push_model(HEADER.replace("approved", name))
+        rollout_models[name] = {"name": name, "approved_digests": [first_digests[name]], "quota": {"rate": 1000}}
+        write_pool(triage_digest, [1])
+        run_command("rollout", "status", name, "--wait")
+    digests = {"completed": [roll_out("completed", HEADER.replace("approved", "completed.1"))]}
+    if has_records:
+        roll_out("halted", "not a model")
+        canary = roll_out("held", HEADER.replace("approved", "held.1"), "--percent", "50")
+        digests |= {"halted": [first_digests["halted"]], "held": [first_digests["held"], canary]}
+    pool = call_http("controller-0", "/v1/pool")
+    rollout_models.update({model["name"]: model for model in pool["models"] if model["name"] != "triage"})
+    return digests
 
 
 def restart_controllers(node_ids, erase_disk):
@@ -72,23 +101,25 @@ def restart_in_turn(erase_disk):
         call_http(node_id, "/v2/health/ready")
 
 
-run_command("up", "--empty", "--workers", "1", "--gateways", "1", "--controllers", "3")
+run_command("up", "--empty", "--workers", "1", "--gateways", "1", "--controllers", "3", "--worker-max-models", "8")
 try:
     nodes = {node["id"]: node for node in json.loads((DIRECTORY / "cluster.json").read_text())["nodes"]}
     controller_ids = [node_id for node_id in nodes if node_id.startswith("controller")]
     revoked_digest, approved_digest = push_model(HEADER.replace("approved", "revoked")), push_model(HEADER)
     token = call_http("controller-0", "/v1/tokens", {"name": "operator", "role": "change"})["token"]
-    key = call_http("controller-0", "/v1/keys", {"name": "billing", "models": ["triage"]})["key"]
+    key = call_http("controller-0", "/v1/keys", {"name": "billing", "models": ["*"]})["key"]
     write_pool(revoked_digest, [1])
     restart_in_turn(erase_disk=False)
     write_pool(approved_digest, range(2, 300))
     restart_in_turn(erase_disk=True)
+    serving_digests = create_rollouts(approved_digest)
     write_pool(approved_digest, range(300, 600))
     run_command("snapshot", "save", DIRECTORY / "backup.json")
     expected = {
         name: call_http("controller-0", "/v1/" + name)[name] for name in ("history", "revocations", "tokens", "keys")
     }
     expected |= {"pool": call_http("controller-0", "/v1/pool"), "token": token, "key": key, "header": HEADER}
+    expected["serving_digests"] = serving_digests
     (DIRECTORY / "expected.json").write_text(json.dumps(expected))
     restart_controllers(controller_ids, erase_disk=False)
     time.sleep(20)
