@@ -43,6 +43,7 @@ This also removes the wait of 4.1 s from every revocation during the 30 s for wh
   controller. Gateways that fail slowly, one after another, thus need no operator either.
 - The first version also kept a replaced gateway listed without a vote. Workers' readiness and the test for missing links count
   listed gateways, and five dead ones beside three live ones would have defeated both. It is now removed.
+- The admin API shows a new vote and its share only once they are fenced, so that whoever waits for them cannot be too early.
 - While no fence is possible, no share is granted, so the survivors keep theirs.
 - A change that alters the voters is fenced before any later revision is acknowledged. Before, only a change of the ids was.
 
@@ -51,8 +52,10 @@ This also removes the wait of 4.1 s from every revocation during the 30 s for wh
 | Run | Result |
 |---|---|
 | Real processes, three gateways, five losses 5 s apart, on four CPUs that a second cluster shared. One run | Each successor had its vote and share 4.1 to 4.8 s after the loss. The change at the end got 200. 47 of about 2,560 bulk requests at two thirds of their quota were refused, 36 of them in one window of 6 s |
+| The same, each loss as soon as the last successor showed its share | The losses came 4.4 to 5.4 s apart, and the change at the end got 200 |
+| Two of three lost at once | The survivor and two new gateways admitted exactly a third of the bulk quota, and every critical request after the first 6 s, until the forced removal |
 | `ReplacementRun` in the simulator: 2 to 5 gateways, successors after 0 to 12 s, the next loss 5 s after the last | Every revocation is acknowledged and every quota is whole by then |
-| 20,000 seeds with the shorter fence, before `ReplacementRun` was added | No violation |
+| 20,000 seeds with the shorter fence, and 12,000 others with the final design and `ReplacementRun` | No violation |
 
 ## What is left
 

@@ -32,9 +32,9 @@ that they fill. The limit of 100 ms is fixed: the measured round trip follows a 
 ## What failed
 
 - The first version took the median over all gateways, and a separate test of whether the sample worked. With a zone whose links
-  flapped every second, it needed 12 s. Two causes were found by reading: a gateway inside the zone vouched for its workers, and
+  flapped every second, it needed 14 to 15 s, during which the leader changed too. Two causes were found by reading: a gateway inside the zone vouched for its workers, and
   a link that was closed for its stall stopped counting. Now a gateway counts only if most of the sample works for it, which
-  replaced the separate test, and a closed link stays stalled.
+  replaced the separate test, and a closed link stays stalled. Together they brought that to 7 to 9 s; neither was measured alone.
 - An overdue load was first treated like a replica on a draining worker. A test with loads of 10 s then took 16.9 s. Now an overdue replica keeps loading beside its successor, and a load without peers is overdue only while it
   fetches.
 
@@ -45,7 +45,31 @@ Real processes in network namespaces, on four CPUs; one run each.
 With large packets lost in one zone (nine workers, nine models with one replica, loads of 2 s), the three workers were impaired
 after 2.6 s, and the replacements were ready after 4.7 s. 43 requests failed in the first 5 s, and none of 2,128 afterwards.
 
+A pool of 15 workers, 3 gateways and 3 controllers in three zones got 100 critical, 50 bulk and 24 standard requests/s, the last
+for six models with one replica each. Each fault lasted 22 s. The table has the requests without a timely result, of about
+1,700 in the first 10 s and about 2,100 in the rest. The rows marked * are from the first version. A later fault on the zone can
+find it empty of single replicas, and then proves less.
 
+| Fault | On | Impaired after | First 10 s | Then |
+|---|---|---|---|---|
+| Large packets lost; 20% loss; flapping; throttling; a one-way cut * | One gateway | Not recorded; callers fail over | 0 | 0 |
+| Large packets lost * | A zone | Not recorded | 38 | 0 |
+| 20% loss * | A zone | Not recorded | 0 | 1 |
+| 5% loss * | A zone | Never | 0 | 0 |
+| Flapping, 1 s | A zone | 7 to 9 s | 18 | 0 |
+| Stopped for 400 of each 500 ms * | A zone | 6 to 9 s | 0 | 0 |
+| Stopped for 100 of each 125 ms | A zone; one worker | Never | 0 | 0 |
+| Stopped for 1 s of each 1.25 s | One worker | 2.9 s | 0 | 0 |
+| Large packets lost | One worker | 2.2 s | 0 | 0 |
+| 20% loss * | One worker | 3.9 s | 4 | 0 |
+| 10% loss | One worker | Never | 1 | 0 |
+| Flapping, 0.3 s | One worker | 5.3 s | 0 | 0 |
+| Flapping, 4 s | One worker | 9.2 s; lost after 2.3 s | 12 | 0 |
+| 100 kbit/s | One worker | 4.7 s | 14 | 0 |
+| A one-way cut | One worker | Lost after 2.7 s | 36 | 0 |
+
+With 3,600 requests/s offered and 16 busy processes on the same four CPUs, most admitted requests were late for 20 s, and no
+worker was impaired.
 
 ## What is left
 
