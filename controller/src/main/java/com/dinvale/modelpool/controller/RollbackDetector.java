@@ -153,6 +153,13 @@ final class RollbackDetector {
                 && PolicyLineage.includesVersion(policy, version);
     }
 
+    /** Returns whether the gateways prove that {@code version}, which this history lacks, is not one of its lost changes. */
+    boolean isOverruled(PolicyVersion version) {
+        return verification.isDone()
+                && isConfirmedByMajority()
+                && !PolicyLineage.hasSegmentOf(context.getPolicy().getPolicy(), version);
+    }
+
     private boolean isConfirmedByMajority() {
         List<GatewayMember> voters = listVoters();
         Set<String> ids = verification.isDone() ? confirmedIds : statefulIds;
@@ -232,7 +239,7 @@ final class RollbackDetector {
                         ? ", and their log only " + logRevision
                         : ", and their log another policy under that number")
                 + (nodeRevision >> ReplicatedState.EPOCH_SHIFT > logRevision >> ReplicatedState.EPOCH_SHIFT
-                        ? "; if that later epoch is of a restored copy, restart the node, a gateway with an empty"
+                        ? "; if that later epoch is of a restored copy, restart the node with an empty"
                                 + " --data-dir. Otherwise start its controllers. If this error persists, then"
                         : ";")
                 + " to continue with the gateways' policy, run: modelpool snapshot restore --force";

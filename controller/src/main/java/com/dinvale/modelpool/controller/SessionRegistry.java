@@ -138,10 +138,12 @@ final class SessionRegistry {
             return rollbackDetector.getCause();
         }
         // A newer leader has been elected, or the log has lost entries, or a restore has chosen too low an epoch.
-        if (!PolicyLineage.includesVersion(policy.getPolicy(), version)) {
+        // A restarted worker has only the version of its policy, so it can start afresh.
+        if (!PolicyLineage.includesVersion(policy.getPolicy(), version)
+                && !(hello.hasWorker() && hello.getClusterId().isEmpty() && rollbackDetector.isOverruled(version))) {
             return "the node has revision " + version.getRevision() + ", which the history of " + context.getLeaderId()
                     + " up to revision " + policy.getRevision()
-                    + " lacks. If the node comes from a copy of this cluster, restart it, a gateway with an empty --data-dir;"
+                    + " lacks. If the node comes from a copy of this cluster, restart it with an empty --data-dir;"
                     + " otherwise, if this persists, run: modelpool snapshot restore --force --epoch "
                     + ((version.getRevision() >> ReplicatedState.EPOCH_SHIFT) + 1);
         }

@@ -11,7 +11,6 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.core.VirtualScheduler;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -136,18 +135,19 @@ class RollbackDetectorTest {
         assertThat(detector.isOutdated(version.setRevision(6).build())).isFalse();
     }
 
-    @Test
-    @ExpectedFailure(journal = "rollback-after-gateway-restart.md", message = "the cause for which the leader stops")
-    void rollbackIsNoticedAlsoIfEveryNodeHasLostTheChange() {
-        // Revision 6 was acknowledged. The log is at 5 again, and every gateway has restarted with an empty disk.
-        RollbackDetector detector = createDetector(createPolicy("a", "b", "c"));
-        Stream.of("a", "b", "c").forEach(id -> sendHello(detector, id, 0, false));
+    @ParameterizedTest
+    @CsvSource({"true, 8, true", "true, 7, false", "false, 8, false"})
+    void onlyGatewaysWithTheirDisksOverruleAVersionAndOnlyOneOfAnUnknownLeader(
+            boolean resumed, long segmentId, boolean expectedOverruled) {
+        RollbackDetector detector = createDetector(PolicyLineage.extendLineage(createPolicy("a"), 7, false));
+        sendHello(detector, "a", resumed ? 5 : 0, resumed);
+        clock.advanceBy(3 * SECOND);
 
-        clock.advanceBy(60 * SECOND);
-
-        assertThat(detector.getCause())
-                .as("the cause for which the leader stops")
-                .isNotEmpty();
+        assertThat(detector.isOverruled(PolicyVersion.newBuilder()
+                        .setRevision(6)
+                        .setSegmentId(segmentId)
+                        .build()))
+                .isEqualTo(expectedOverruled);
     }
 
     @Test

@@ -95,7 +95,7 @@ class ControllerRecoveryTest {
         }
         fixture.startNodes(fixture.getIds());
         fixture.cluster.getProcesses().startNode("gateway-0", true);
-        fixture.startNodes(List.of("worker-0"));
+        fixture.cluster.getProcesses().startNode("worker-0", true);
         writeNextValue();
         long revision = writeNextValue();
         fixture.assertValueEverywhere(lastValue);

@@ -2,6 +2,8 @@ package com.dinvale.modelpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.StateFiles;
+import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.launcher.ClusterSpec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,6 +47,45 @@ class RollbackTest {
                     .requireSuccess();
             fixture.assertValueEverywhere(2);
             fixture.writeValue(4);
+        }
+    }
+
+    @Test
+    void restartedWorkerStopsTheLeaderIfTheGatewayHasLostItsDiskToo(@TempDir Path directory) throws IOException {
+        try (ControllerFixture fixture =
+                new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 1))) {
+            TestCluster cluster = fixture.cluster;
+            fixture.writeValue(1);
+            fixture.saveDisk("controller-0", directory.resolve("old"));
+            long revision = fixture.writeValue(2);
+            TestCluster.waitUntil("the worker to store its revision", () -> readWorkerRevision(fixture) >= revision);
+            loseChange(fixture, directory.resolve("old"));
+
+            cluster.getProcesses().startNode("gateway-0", true);
+            cluster.getProcesses().startNode("worker-0", false);
+
+            TestCluster.waitUntil(
+                    "the rollback to be noticed",
+                    () -> cluster.getAdminClient()
+                            .sendRequest("GET", "/v1/pool", null)
+                            .body()
+                            .contains("have lost changes: worker-0"));
+            assertThat(cluster.runCommand("snapshot", "restore", "--force").errors())
+                    .contains("drops changes of worker-0");
+            cluster.runCommand("snapshot", "restore", "--force", "--accept-lost-revocations")
+                    .requireSuccess();
+            cluster.getCluster().waitUntilReady("worker-0");
+            fixture.writeValue(3);
+        }
+    }
+
+    private static long readWorkerRevision(ControllerFixture fixture) {
+        try {
+            return StateFiles.readMessage(
+                            fixture.getDataDirectory("worker-0").resolve("policy/version"), PolicyVersion.parser())
+                    .getRevision();
+        } catch (IOException e) {
+            return 0;
         }
     }
 

@@ -66,6 +66,7 @@ public final class WorkerNode implements RunningNode {
     private final WorkerCore<ByteBuf> core;
     private final WorkerMetrics metrics;
     private boolean metersBound;
+    private final VersionStore versionStore;
     private final LeaderLink leader;
     private boolean terminating;
     private boolean protectedWorker;
@@ -147,6 +148,7 @@ public final class WorkerNode implements RunningNode {
                 GatewaySession.PAYLOADS,
                 session);
         metrics = new WorkerMetrics(loop, spec, core);
+        versionStore = new VersionStore(node.dataDirectory().resolve("policy"));
         leader = new LeaderLink(transport, settings.controllers(), session);
         isolation.registerLoopThread();
         if (ReserveGuard.isNeeded(cpuCount, settings.slotCount())) {
@@ -250,6 +252,7 @@ public final class WorkerNode implements RunningNode {
             LOG.info("stopping with {} replicas", core.listReplicas().size());
             processes.close();
             leader.close();
+            versionStore.close();
             drained.complete(null);
             return;
         }
@@ -267,7 +270,10 @@ public final class WorkerNode implements RunningNode {
                     .setNodeId(node.id())
                     .setIncarnation(incarnation)
                     .setClusterId(core.getPolicy().getPolicy().getClusterId())
-                    .setPolicyVersion(PolicyLineage.getVersion(core.getPolicy().getPolicy()))
+                    .setPolicyVersion(
+                            getPolicyRevision() == 0
+                                    ? versionStore.getInitialVersion()
+                                    : PolicyLineage.getVersion(core.getPolicy().getPolicy()))
                     .setWorker(spec)
                     .build();
         }
@@ -306,6 +312,7 @@ public final class WorkerNode implements RunningNode {
 
         @Override
         public void onPolicyApplied() {
+            versionStore.storeVersion(PolicyLineage.getVersion(core.getPolicy().getPolicy()));
             sendToLeader(NodeMessage.newBuilder());
         }
 

@@ -137,7 +137,7 @@ record ForcedRestore(
                     "the policy's history has forked: this restore continues from revision " + policy.getRevision()
                             + " of " + formatNames(sources) + ", and drops changes of " + formatNames(holders)
                             + ", which may have revoked a digest, key or token",
-                    "If nodes have their policy from a copy of this cluster, restart them, gateways with an empty"
+                    "If nodes have their policy from a copy of this cluster, restart them with an empty"
                             + " --data-dir. Otherwise start any gateway that has those changes, or",
                     warnings);
         } else if (!PolicyLineage.hasAncestor(
