@@ -14,7 +14,7 @@ Raft assumes that a member never forgets. In a feasibility test, C was down, A a
 | Rejoin under a new id through `setConfiguration` | Safe, but needs a quorum, so it does not cover a restart of all members. Recovery would have to reason about joint configurations. Not built. |
 | A gate before the Raft server starts (`RecoveryRule`) | Chosen. Either a running majority commits a barrier without the member, or all members report their logs and exactly a majority with the newest starts. |
 
-The price: with one of three dead, a second one that restarts cannot return without the override.
+The price: with one of three dead, a second one that restarts cannot return through this gate. `witness-recovery.md` removes that price.
 
 The gate needs a protocol while Ratis is stopped, on the only port that `--peers` names. So Ratis runs over the project's own links (`LinkRpc`) instead of gRPC. That also gives it the certificate role check and rotation, and removes a dependency. The links have their own event loop, so the planner cannot delay a heartbeat.
 

@@ -1,11 +1,15 @@
-# A registered gateway with its disk from a restored copy stops the pool
+# A registered gateway with its disk from a restored copy stopped the pool
 
-**Status: open; no complete fix is possible.** Found by a model-run black-box test of rollback detection.
+**Status: fixed.** Found by a model-run black-box test of rollback detection.
 
-**Symptom.** A gateway returns under its registered id and address, with a data directory from a restored copy of the cluster. The leader takes that for proof of a rollback, and every gateway answers 503. Serving resumes after that gateway has restarted with an empty `--data-dir`, and `snapshot restore --force` has run. [No revocation is lost](restore-ignores-newer-gateways.md) by that.
+**Symptom.** A gateway returned under its registered id and address, with a data directory from a restored copy of the cluster. The leader took that for proof of a rollback, and every gateway answered 503 until a forced restore.
 
-**No complete fix is possible.** Take a controller and gateways A, B and C. In both executions, the controller, A and B lose power and return with their own disks. Meanwhile a backup is restored elsewhere, C joins it, A and B are removed from it by force, and a key is revoked there. Then C dials the first controller. In one execution the restore was a drill. In the other it was the recovery, and the revocation must hold. The nodes receive the same messages in both, so a leader that lets A and B overrule C serves a revoked key in the second. Safety was chosen.
+**Cause.** One registered gateway with an unknown revision stopped the leader for the rest of its term.
 
-**A partial fix is possible, and was not built.** A leader that has led since before the backup could overrule C, because a recovery requires it to be stopped. The hello would have to carry the revision from which the restore continued. Any election after the backup would disable it.
+**Fix.** A restore skips an epoch. A gateway whose epoch is at least two above the leader's is now treated like an unregistered node: it is refused, and a majority of the gateways overrules it. Had that epoch acknowledged anything with these gateways, half of them would show it, and a gateway that does so withdraws its earlier confirmation. Without such a majority the leader stops only while the gateway keeps calling, so emptying its directory ends that without a restore.
 
-**Test.** `RollbackDetectorTest.registeredGatewayFromARestoredCopyStopsNoLeader` is expected to fail.
+**What this gives up.** Suppose that the restore was a real recovery, that gateways A and B were removed from it by force, and that they and the old controllers return although the manual requires those to be stopped. Gateway C, of the new cluster, could formerly stop the old one if it happened to call it. Now A and B overrule it. They served the old policy before as well, whenever C did not call.
+
+**Rejected.** A new cluster id for every restore that finds neither a log nor a gateway. After a real recovery, nodes that were only cut off would then be refused for good, and their gateways would keep serving the old policy.
+
+**Tests.** `RollbackDetectorTest.registeredGatewayFromARestoredCopyStopsNoLeader`, and the two tests after it.

@@ -1,0 +1,55 @@
+# Recovery without an absent controller
+
+## Problem
+
+After a power cut from which one of three controllers did not return, nothing was served until an operator forced a restore, and that was refused without `--accept-lost-revocations`. A crash of one controller while another was down blocked all changes in the same way. The two that run cannot tell this from an execution in which one of them has an old disk, and the absent one holds the only copy of an acknowledged change (`bugs/restart-waits-for-absent-member.md`).
+
+Every acknowledged change is also on the disks of half of the gateways, so they can tell.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Trust a synced disk, as Raft does, or one whose inode is unchanged | One block-level snapshot then loses an acknowledged change. The model finds that after 71 states |
+| Only read the gateways | The absent leader may have committed a change with the member that has since lost it, and get the gateways' confirmations after the read. Found after 4,624 states |
+| No promise; the leader confirms its majority after the gateways' confirmations | It needs no change in the gateways, and leaves no promise behind. But the group of a change of members has a majority of its own, and nothing orders two recoveries: an epoch that one member stored before a crash could outrank a lower one that has run. Rejected on paper |
+| Stay in the Raft group, and fence by term | The absent member's log may hold committed entries that the others lack, and Ratis does not truncate those. Not built |
+| A promise on the gateways only | One old gateway disk then lets two recoveries choose one epoch. Found after 4,352 states. This was the first design |
+| A promise on a majority of the gateways and on a majority of the members (**chosen**) | Either majority alone reveals every acknowledged change and every earlier promise |
+
+A recovery creates an epoch like a forced restore, but keeps all members. So the existing code for following a later epoch makes the absent member leave its log, and the start tokens of a change of members let the promising majority start alone.
+
+## Details that the design needed
+
+- **An abandoned promise.** A gateway that has promised refuses the old epoch, even if the recovery never ends. The first idea was that the leader then hands over to a higher epoch by an ordinary commit. That is a ballot without a first phase, and could overtake a recovery that is acknowledging changes. The leader now runs the same recovery instead. It asks the gateways before it stops any member, so a pool without a majority of gateways keeps its leader.
+- **Changes of members** were acknowledged without the gateways. They now wait for them after the commit, and also before it: two unconfirmed changes in a row could otherwise pass a promised epoch, which lies two above the last known one.
+- **A log that ends in a change of members, or in an unfenced change of gateways,** may or may not have committed it. The recovery then needs majorities of both sets.
+- **Superseding.** A gateway outside the majority may hold a revision that was committed and never acknowledged. The new epoch supersedes it like a forced restore. Its lineage segment is marked `witnessed`, because two operators' restores that have not seen each other separate a cluster for good, and two recoveries must not.
+- **Any node with a newer revision prevents a recovery,** not only the majority. That revision was committed, so some disk is old, and waiting is cheaper than being wrong about the second one.
+- **Empty disks do not count,** although the gateways alone would prove the log. An empty controller disk together with an old gateway disk is therefore safe.
+- **Epochs are finite** (8191). A failed attempt keeps its proposal, and asking the gateways has no timeout, so a lasting fault uses one epoch and not one every few seconds.
+- **Reports of a clean stop** (`StopReports`, `FailureStop`) could have been deleted. They stay, because they also work without gateways and beside gateways of 0.4.0, which is exactly the state during an upgrade, and they need no epoch.
+
+## The exhaustive check
+
+`RecoveryModel` runs the real `RecoveryRule`, `WitnessRecovery` and `EpochPromises` with three gateways. Crashes and starts are unlimited, each poll reaches any subset, and an old disk is any earlier content or none. Raft is reduced to "a running majority commits on its newest log". The invariants are that every later epoch and every running majority has each acknowledged change (each committed one, if no controller's disk is old), and that no two groups share an epoch.
+
+| Members | Changes | Proposals | Old controller disks | Old gateway disks | States | Violations |
+|---|---|---|---|---|---|---|
+| 3 | 1 | 1 | 1 | 0 | 12,055 | none |
+| 3 | 2 | 1 | 1 | 0 | 158,194 | none |
+| 3 | 1 | 2 | 0 | 1 | 37,013 | none |
+| 5 | 1 | 1 | 2 | 0 | 282,777 | none |
+| 5 | 1 | 1 | 0 | 2 | 27,899 | none |
+| 3 | 1 | 1 | 1 | 1 | 16,981 until found | a documented limit |
+| 3 | 1 | 0 | 2 | 0 | 176 until found | a documented limit |
+
+It finds all six planted defects. It also cuts the power in every reachable state, and returns every pair of majorities: all 2,107 such restarts of three members and 11,748 of five serve again.
+
+The first model let gateways store versions without confirming them, and kept what each witness had shown: 428,900 states for two proposals without an old disk. Both can only prevent a recovery, so the safety runs leave them out, which gives 13,041. A breadth-first search for a way to recover from each restart did not end in nine minutes; one deterministic schedule is quicker, and a stronger claim.
+
+**Not in the model:** uncommitted entries, changes of members and gateways, forced restores, clean stops, and a start on a stale poll. `WitnessRuleTest`, `RecoveryRuleTest` and `ControllerRandomFaultsTest` cover those by examples and random runs. The pool's simulator still treats the log as one durable object.
+
+## The supervisor
+
+`MemberSupervisor` had 738 lines and a dozen flags. It now has four states with a table of transitions. Following epochs (`EpochTracker`), planning a start (`StartPlanner`), the check of its id and the watch on its catch-up are classes of their own. The total grew, because no way to start was removed.
