@@ -44,7 +44,9 @@ A recovery creates an epoch like a forced restore, but keeps all members. So the
 | 3 | 1 | 1 | 1 | 1 | 16,981 until found | a documented limit |
 | 3 | 1 | 0 | 2 | 0 | 176 until found | a documented limit |
 
-It finds all six planted defects. It also cuts the power in every reachable state, and returns every pair of majorities: all 2,107 such restarts of three members and 11,748 of five serve again.
+80 seeded walks of 150 steps go beyond those budgets, with up to four changes and seven proposals.
+
+The check finds all six planted defects. It also cuts the power in every reachable state, and returns every pair of majorities: all 2,107 such restarts of three members and 11,748 of five serve again.
 
 The first model let gateways store versions without confirming them, and kept what each witness had shown: 428,900 states for two proposals without an old disk. Both can only prevent a recovery, so the safety runs leave them out, which gives 13,041. A breadth-first search for a way to recover from each restart did not end in nine minutes; one deterministic schedule is quicker, and a stronger claim.
 

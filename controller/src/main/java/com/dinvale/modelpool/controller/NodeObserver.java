@@ -62,10 +62,13 @@ final class NodeObserver implements Nodes {
 
     void onTick() {
         long nowNanos = clock.getNanos();
+        Predicate<Caller> recent = caller -> nowNanos - caller.connection().getLastMessageNanos()
+                <= SESSIONS.policyCollectionTimeout().toNanos();
+        // A paused node resumes its session without another hello.
         callers.values()
-                .removeIf(caller -> nowNanos - caller.connection().getLastMessageNanos()
-                        > SESSIONS.policyCollectionTimeout().toNanos());
+                .removeIf(caller -> !recent.test(caller) && !caller.connection().isOpen());
         contacts = callers.values().stream()
+                .filter(recent)
                 .map(caller -> {
                     NodeConnection connection = caller.connection();
                     long heardNanos = connection.getLastMessageNanos();

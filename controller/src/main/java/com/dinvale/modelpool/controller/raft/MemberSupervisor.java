@@ -432,7 +432,7 @@ public final class MemberSupervisor implements AutoCloseable {
         if (!storageFailure.isEmpty()) {
             return storageFailure;
         }
-        String recoveryText = recoveryCause.isEmpty() ? "" : ". The gateways cannot stand in yet: " + recoveryCause;
+        String recoveryText = recoveryCause.isEmpty() ? "" : ". Recovery through the gateways: " + recoveryCause;
         if (!(state instanceof Running(RaftMember member, CatchUpMonitor catchUp))) {
             return waitCause + recoveryText;
         }

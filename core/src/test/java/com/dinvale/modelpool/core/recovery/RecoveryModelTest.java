@@ -15,7 +15,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -103,6 +105,38 @@ class RecoveryModelTest {
 
         assertThat(exploreStates(new RecoveryModel(memberCount, defect, budget)).violation())
                 .startsWith(expectedViolation);
+    }
+
+    /** Seeded walks with budgets that are too large to exhaust. Each kind of event is equally likely. */
+    @ParameterizedTest
+    @CsvSource({"3, 1, 0", "3, 0, 3", "5, 2, 0", "5, 0, 3"})
+    void longRandomExecutionsLoseNothing(int memberCount, int oldMemberDiskCount, int oldGatewayDiskCount) {
+        RecoveryModel model =
+                new RecoveryModel(memberCount, Defect.NONE, new Budget(4, 7, oldMemberDiskCount, oldGatewayDiskCount));
+        int maxOriginCount = 0;
+        for (int seed = 0; seed < 20; seed++) {
+            Random random = new Random(seed);
+            State state = model.createInitialState();
+            for (int stepCount = 0; stepCount < 150; stepCount++) {
+                Map<String, List<State>> statesByEvent = new TreeMap<>();
+                BiConsumer<String, State> sink = (event, next) -> statesByEvent
+                        .computeIfAbsent(event, _ -> new ArrayList<>())
+                        .add(next);
+                model.listSuccessors(state, sink);
+                if (stepCount % 10 != 0) {
+                    // Unlike the others, these events are always possible, and would use up their budgets at once.
+                    statesByEvent.keySet().removeIf(event -> event.startsWith("old disk") || event.equals("commit"));
+                }
+                List<State> candidates = List.copyOf(statesByEvent.values()).get(random.nextInt(statesByEvent.size()));
+                state = candidates.get(random.nextInt(candidates.size()));
+
+                assertThat(model.findViolation(state))
+                        .as("seed %d, step %d", seed, stepCount)
+                        .isNull();
+            }
+            maxOriginCount = Math.max(maxOriginCount, state.origins().size());
+        }
+        assertThat(maxOriginCount).as("epochs of the longest history").isGreaterThan(3);
     }
 
     /** The power fails in any state, even during a recovery. Any majority of each role returns, with its own disks. */
