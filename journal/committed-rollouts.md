@@ -44,6 +44,9 @@ A model-run black-box test then found that a second change of an idle model lost
 every request failed permanently. Keeping only the oldest version as the rollback would skip a good one in between. So a proven version is marked until its first
 result, and a marked stable version that only fails gives way to the one before it (`IdleRolloutTest.rollbackOutlastsFurtherChangesWithoutRequests`).
 
+That fix first counted rejections too. After a halt, 100 malformed requests then brought the retired version back permanently. Rejections now move the stable
+version only within a trial, where the earlier version gets the same inputs and the candidate can still complete.
+
 ## A burst of bad inputs
 
 `burstOfInputsThatBothVersionsFailHaltsNothing` failed once commits were 200 ms apart, with 12 errors in 22 requests. It had passed by timing:
@@ -68,4 +71,5 @@ seeds, because it took two such versions for one replica. It now tells them apar
 ## Tests
 
 `CommittedRolloutTest`, `IdleRolloutTest` and `RolloutPropertyTest` run production routers in virtual time. `StoredDataTest` opens files that the
-three earlier releases wrote. `benchmarks/promises/upgrade_versions.py` upgrades real clusters.
+three earlier releases wrote. `benchmarks/promises/upgrade_versions.py` upgrades real clusters. In one run each, from 0.4.0 with leaders of both releases in turn,
+from 0.3.0 through 0.4.0, and from 0.3.0 with a full stop, every result came from the expected version.

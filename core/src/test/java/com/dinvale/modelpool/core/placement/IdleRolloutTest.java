@@ -114,6 +114,7 @@ class IdleRolloutTest {
         "FAILING, GOOD, unloadable, model.0",
         "GOOD, GOOD, unloadable, b",
         "FAILING, GOOD, memory, model.0",
+        "REJECTING, GOOD, memory, model.0",
         "FAILING, GOOD, undo, model.0",
         "GOOD, GOOD, undo, b"
     })
@@ -140,6 +141,25 @@ class IdleRolloutTest {
 
         assertThat(fixture.collectReplies(10).stream().map(Reply::digest).distinct())
                 .containsOnly(expectedDigest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"unloadable", "c"})
+    void malformedRequestsAfterTwoChangesReviveNoRetiredDigest(String second) {
+        completeWithoutRequests(0);
+        pool.unloadableDigests.add("unloadable");
+        fixture.startRollout(second);
+        pool.advanceSeconds(20);
+        pool.behaviors = _ -> Behavior.REJECTING;
+        fixture.rate = 10;
+        pool.advanceSeconds(40);
+        fixture.rate = 0;
+        pool.advanceSeconds(30);
+
+        pool.behaviors = _ -> Behavior.GOOD;
+        fixture.rate = 10;
+
+        assertThat(fixture.collectResultDigests()).containsExactly(second.equals("c") ? "c" : "b");
     }
 
     @ParameterizedTest

@@ -104,6 +104,11 @@ final class Evaluation {
         }
     }
 
+    /** Returns whether several inputs were rejected by this version and by the stable one, and none had a result. */
+    boolean hasOnlySharedRejections() {
+        return resultCount == 0 && clientErrorCount >= LOADS.failureCount();
+    }
+
     void recordPassedTrial() {
         rejectionsExplained = clientErrorCount >= LOADS.failureCount();
     }

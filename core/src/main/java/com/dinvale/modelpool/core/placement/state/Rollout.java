@@ -399,14 +399,19 @@ public final class Rollout {
                     .forEach(ProvenVersion.Builder::clearUnconfirmed);
             return next.build();
         }
-        if (!history.hasOnlyFailedOrRejected(stable)) {
+        // Rejections may be the inputs' fault. They count only in a trial, which repeats them on the earlier version.
+        boolean bothReject = record.getActive().getStage() == Stage.TRIAL && evaluation.hasOnlySharedRejections();
+        if (!bothReject && !history.hasOnlyFailed(stable)) {
             return null;
         }
         RolloutRecord.Builder next = RecordChanges.retainProven(record, other -> !other.equals(stable))
                 .setStable(rollback)
                 .addOutgoing(stable);
         // What the trial has compared so far shows nothing.
-        return (RolloutRecords.isOnTrial(record) ? setStage(next, Stage.UNCHECKED) : next).build();
+        if (RolloutRecords.isOnTrial(record)) {
+            next.getActiveBuilder().setStage(Stage.UNCHECKED);
+        }
+        return next.build();
     }
 
     private RolloutRecord proposeNextStage(

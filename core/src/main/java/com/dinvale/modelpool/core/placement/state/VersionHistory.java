@@ -20,13 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class VersionHistory {
     private final Map<ReplicaVersion, ModelSignature> signatures = new HashMap<>();
     private final Map<String, DigestStatistics> statisticsByDigest = new HashMap<>();
-    /** The next three have the versions as gateways report them. */
+    /** The next two have the versions as gateways report them. */
     private final Set<ReplicaVersion> versionsWithResult = new HashSet<>();
 
     private final Map<ReplicaVersion, Long> errorCountsByVersion = new HashMap<>();
-    /** As the errors, but with the rejections for which the inputs may be at fault. */
-    private final Map<ReplicaVersion, Long> unansweredCountsByVersion = new HashMap<>();
-
     private DecayingRate baselineRequests = new DecayingRate(DEMAND.popularitySeconds());
     private DecayingRate baselineErrors = new DecayingRate(DEMAND.popularitySeconds());
     private RolloutRecord record = RolloutRecord.getDefaultInstance();
@@ -71,7 +68,6 @@ final class VersionHistory {
         signatures.keySet().removeIf(approved.negate());
         versionsWithResult.removeIf(approved.negate());
         errorCountsByVersion.keySet().removeIf(approved.negate());
-        unansweredCountsByVersion.keySet().removeIf(approved.negate());
     }
 
     void recordSignature(ReplicaVersion version, ModelSignature signature) {
@@ -91,7 +87,6 @@ final class VersionHistory {
             versionsWithResult.add(reported);
         } else {
             errorCountsByVersion.merge(reported, (long) errorCount, Long::sum);
-            unansweredCountsByVersion.merge(reported, (long) errorCount + outcomes.getClientErrorCount(), Long::sum);
         }
         statisticsByDigest.put(
                 outcomes.getDigest(), getStatistics(outcomes.getDigest()).addOutcomes(outcomes));
@@ -107,17 +102,8 @@ final class VersionHistory {
 
     /** Returns whether the version has given no result, and more errors than a few faulty inputs explain. */
     boolean hasOnlyFailed(ReplicaVersion version) {
-        return lacksResult(version, errorCountsByVersion);
-    }
-
-    /** As {@link #hasOnlyFailed}, but rejected inputs count too. */
-    boolean hasOnlyFailedOrRejected(ReplicaVersion version) {
-        return lacksResult(version, unansweredCountsByVersion);
-    }
-
-    private boolean lacksResult(ReplicaVersion version, Map<ReplicaVersion, Long> countsByVersion) {
         return !hasResult(version)
-                && countsByVersion.entrySet().stream()
+                && errorCountsByVersion.entrySet().stream()
                         .anyMatch(entry -> entry.getValue() >= PlacementThresholds.ROLLOUT.sufficientRequestCount()
                                 && RolloutRecords.matchesVersion(entry.getKey(), version));
     }
