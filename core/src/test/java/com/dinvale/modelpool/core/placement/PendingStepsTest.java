@@ -131,6 +131,19 @@ class PendingStepsTest {
                 .hasSize(1);
     }
 
+    /** The origin of {@link System#nanoTime} is arbitrary. */
+    @Test
+    void leaderWhoseClockIsNegativeMovesReplicas() {
+        pool.leaderOffsetNanos = -1_000_000_000_000_000L;
+        pool.replaceLeader(0.1);
+        addGroup(1, SimulatedPool.createSpec(2, 1000, 1), createModel("small", Priority.STANDARD, 0, 1));
+        addGroup(1, SimulatedPool.createSpec(2, 100, 1));
+
+        addAdmittedModel(pool.createModel("large", Priority.STANDARD, 1000, 20, 0, 1));
+
+        waitKeepingReserves(List.of("small"), () -> pool.isReserveSatisfied("large"));
+    }
+
     @Test
     void criticalReserveGetsItsSlotsAlthoughOneOfItsReplicasFitsNowhere() {
         addGroup(

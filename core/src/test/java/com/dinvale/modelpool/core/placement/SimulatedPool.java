@@ -125,6 +125,9 @@ final class SimulatedPool {
     /** The leader's clock is at least this value, so that a benchmark can let a round see its real duration. */
     LongSupplier minLeaderNanos = () -> Long.MIN_VALUE;
 
+    /** Added to the leader's clock. Set it only together with {@link #replaceLeader}. */
+    long leaderOffsetNanos;
+
     long term = 1;
 
     SimulatedPool(long seed) {
@@ -234,7 +237,7 @@ final class SimulatedPool {
         Scheduler leaderScheduler = new Scheduler() {
             @Override
             public long getNanos() {
-                return Math.max(scheduler.getNanos(), minLeaderNanos.getAsLong());
+                return leaderOffsetNanos + Math.max(scheduler.getNanos(), minLeaderNanos.getAsLong());
             }
 
             @Override

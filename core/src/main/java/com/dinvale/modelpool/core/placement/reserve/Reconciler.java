@@ -46,6 +46,7 @@ public final class Reconciler {
     public Reconciler(ClusterState state, Consumer<List<Action>> writer) {
         this.state = state;
         this.writer = writer;
+        searchNanos = state.getNanos();
     }
 
     /** Returns whether no step is pending, and no move was found after the last. */
