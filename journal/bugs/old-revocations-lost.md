@@ -6,8 +6,8 @@
 
 **Cause.** No survivor had the record. Every policy update repeated the gateways' list, so it was kept short.
 
-**Fix.** The policy has hashes of all 50,000 revocations that the controllers remember, and an update carries only the added ones (`RevokedIds`). Each new leader adds those that only its log has. A gateway of 0.3.0 relays an incomplete list, so gateways report its length, and one that lacks hashes gets them all with the next revision.
+**Fix.** The policy has hashes of all 50,000 revocations that the controllers remember, and an update carries only the added ones (`RevokedIds`). Each new leader adds those that only its log has. A gateway of 0.3.0 relayed an incomplete list, which 0.4.0 repaired; such gateways are now refused.
 
 **Cost.** 16 bytes per revocation, at most 800 KB, in the policy that a gateway writes for each change. The first upgraded leader of a pool with revocations makes one revision.
 
-**Tests.** `ForcedRestoreTest.oldRevocationSurvivesARestoreWithoutAFile`, `revocationThatOnlyTheLogHasReachesTheGateways`; `PolicySnapshotTest`, `PolicyPublisherTest`.
+**Tests.** `ForcedRestoreTest.oldRevocationSurvivesARestoreWithoutAFile`, `revocationThatOnlyTheLogHasReachesTheGateways`; `PolicySnapshotTest`.

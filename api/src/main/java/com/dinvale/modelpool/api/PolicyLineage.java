@@ -18,10 +18,8 @@ public final class PolicyLineage {
     private PolicyLineage() {}
 
     public static PolicyVersion getVersion(Policy policy) {
-        PolicyVersion.Builder version = PolicyVersion.newBuilder()
-                .setClusterId(policy.getClusterId())
-                .setRevision(policy.getRevision())
-                .setRevokedIdCount(policy.getRevokedDigestIdsCount());
+        PolicyVersion.Builder version =
+                PolicyVersion.newBuilder().setClusterId(policy.getClusterId()).setRevision(policy.getRevision());
         if (policy.getLineageCount() > 0) {
             version.setSegmentId(policy.getLineageList().getLast().getId());
         }

@@ -189,7 +189,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
         if (excerpts != null) {
             sendExcerpt(excerpts, publisher.getPolicy());
         } else if (link != null && baseRevision < publisher.getPolicy().getRevision()) {
-            link.sendFrame(publisher.getUpdateFrame(baseRevision, reportedVersion));
+            link.sendFrame(publisher.getUpdateFrame(baseRevision));
             sentRevision = publisher.getPolicy().getRevision();
             gapEndRevision = baseRevision + 1 < sentRevision ? sentRevision : gapEndRevision;
         }

@@ -4,8 +4,6 @@ import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.S
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
-import com.dinvale.modelpool.api.proto.PolicyUpdate;
-import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.transport.link.Link;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
@@ -17,9 +15,7 @@ import java.util.TreeMap;
 final class PolicyPublisher {
 
     private final NavigableMap<Long, PolicySnapshot> recentPolicies = new TreeMap<>();
-    private final Map<Base, ByteBuf> updatesByBase = new HashMap<>();
-
-    private record Base(long revision, boolean lacksRevokedIds) {}
+    private final Map<Long, ByteBuf> updatesByBase = new HashMap<>();
 
     PolicyPublisher(PolicySnapshot policy) {
         setPolicy(policy);
@@ -42,26 +38,13 @@ final class PolicyPublisher {
         return recentPolicies.lastEntry().getValue();
     }
 
-    /**
-     * Returns a difference if {@code baseRevision} is recent, and otherwise the whole policy. A difference has every revoked
-     * id if {@code reported}, the node's last known version, lacks some.
-     */
-    ByteBuf getUpdateFrame(long baseRevision, PolicyVersion reported) {
+    /** Returns a difference if {@code baseRevision} is recent, and otherwise the whole policy. */
+    ByteBuf getUpdateFrame(long baseRevision) {
         PolicySnapshot base = recentPolicies.getOrDefault(baseRevision, PolicySnapshot.NONE);
-        int expectedCount = recentPolicies
-                .getOrDefault(reported.getRevision(), PolicySnapshot.NONE)
-                .getPolicy()
-                .getRevokedDigestIdsCount();
-        boolean lacksRevokedIds = reported.hasRevokedIdCount() && reported.getRevokedIdCount() < expectedCount;
-        return updatesByBase.computeIfAbsent(new Base(base.getRevision(), lacksRevokedIds), _ -> {
-            PolicyUpdate.Builder update = getPolicy().createUpdate(base).toBuilder();
-            if (lacksRevokedIds) {
-                update.getPolicyBuilder()
-                        .clearRevokedDigestIds()
-                        .addAllRevokedDigestIds(getPolicy().getPolicy().getRevokedDigestIdsList());
-            }
-            return Link.encodeFrame(
-                    ControllerMessage.newBuilder().setPolicyUpdate(update).build());
-        });
+        return updatesByBase.computeIfAbsent(
+                base.getRevision(),
+                _ -> Link.encodeFrame(ControllerMessage.newBuilder()
+                        .setPolicyUpdate(getPolicy().createUpdate(base))
+                        .build()));
     }
 }
