@@ -20,4 +20,6 @@ A new leader of thousands of workers is still admitting them for some seconds, a
 
 `HandoverRuleTest` tries every pattern of reachability between three controllers and four nodes: the leadership moves at most four times (each follower is tried, and each trial undone), and then rests.
 
+With real processes, in one run, a leader was cut off from three gateways and three workers, and a model's only worker was killed 3 s later. The leadership moved, and the model's last miss was 10.2 s after the kill.
+
 **Limit.** A node counts as reached if its messages arrive. A leader whose links lose only large packets keeps leading.

@@ -52,6 +52,17 @@ The first model let gateways store versions without confirming them, and kept wh
 
 **Not in the model:** uncommitted entries, changes of members and gateways, forced restores, clean stops, and a start on a stale poll. `WitnessRuleTest`, `RecoveryRuleTest` and `ControllerRandomFaultsTest` cover those by examples and random runs. The pool's simulator still treats the log as one durable object.
 
+## With real processes
+
+Three zones and nine workers shared four CPUs of a busy machine. Every node lost power, and those that returned started in a random order within 10 s. One run each; before, nothing was served until an operator acted.
+
+| Never returns | First timely receipt after the last node's start |
+|---|---|
+| One controller | 15.8 s |
+| One zone | 15.2 s |
+
+In the first run, gateways had a lease after about 10 s, which includes the start of the last controller's JVM and the delay of 3 s. The rest was the load of the model.
+
 ## The supervisor
 
 `MemberSupervisor` had 738 lines and a dozen flags. It now has four states with a table of transitions. Following epochs (`EpochTracker`), planning a start (`StartPlanner`), the check of its id and the watch on its catch-up are classes of their own. The total grew, because no way to start was removed.
