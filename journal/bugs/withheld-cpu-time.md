@@ -7,7 +7,7 @@ and processors for 100, 31 of 1,259 requests got a result, and the others `DEADL
 
 **Cause:** Admission counts slots, and assumes that each has a processor. With fewer, all requests share them and become late together. Hedges made that worse.
 
-**No fix is possible** for the missing results and the slow refusals: they need the CPU time that is withheld. **Open:** the excess could be refused, so that the rest is served.
+**No fix is possible** for the missing results and the slow refusals: they need the CPU time that is withheld. But the excess can be refused, so that the rest is served.
 
 | Virtual time, as above | Results | `DEADLINE` | Refused |
 |---|---|---|---|
@@ -16,7 +16,17 @@ and processors for 100, 31 of 1,259 requests got a result, and the others `DEADL
 | Also halve the attempts in flight after three timeouts for lack of CPU time (commit 4ddde7fe, reverted) | 949 | 35 | 275 |
 
 An input on which the model blocks receives no CPU time either. After 30 such requests, the limit refused half of another caller's batch beside idle reserved slots
-(`inputsThatBlockWithoutComputingDoNotLimitOtherRequests`). That breaks a promise on a healthy host to soften a failure on an overcommitted one. Not tried: a worker that
-reports its threads' wait for a processor, which would distinguish the two unless the hypervisor takes the time.
+(`inputsThatBlockWithoutComputingDoNotLimitOtherRequests`). That breaks a promise on a healthy host to soften a failure on an overcommitted one.
 
-**Test:** `SharedProcessorsTest.requestsBeyondTheWithheldProcessorsAreRefusedInsteadOfTimingOut` is expected to fail.
+**Fix:** Workers measure the wait for a CPU apart from blocked time, and gateways limit their attempts by it (../overload-control.md). In the case above,
+results now use over 85% of the three processors.
+
+**Open:** The limit reacts to replies, so what is admitted before enough of them have arrived can still end as `DEADLINE`:
+
+| Virtual time | Now | Goal | Test that is expected to fail |
+|---|---|---|---|
+| A critical model alone needs 120% of the processors | About 4% of the requests | Under 1% | `SharedProcessorsTest.requestsBeyondTheWithheldProcessorsAreRefusedInsteadOfTimingOut` |
+| The workers' event loops lose three quarters of the CPU time that they need, at once | Most critical requests of the first 1.5 s; none after 3 s | 99.9% in time | `CpuShortageTest.criticalModelIsServedWhileTheEventLoopsLoseMostOfTheirCpuTime` |
+| Computing models lose three quarters, at once | The bulk requests of the first 0.8 s | Under 1% | `CpuShortageTest.bulkRequestsAreRefusedFromTheStartOfAShortage` |
+
+**Tests of the fix:** the other cases of `CpuShortageTest` and `SharedProcessorsTest`.

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.proxy;
 
+import com.dinvale.modelpool.transport.ReceiveDelay;
 import com.dinvale.modelpool.transport.http.LingeringClose;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -24,6 +25,7 @@ final class CallerChannel implements Executor {
     final ProxyContext context;
     final Channel channel;
     final LingeringClose lingeringClose;
+    final ReceiveDelay receiveDelay;
 
     /** Replies whose write has not completed. Their promises belong to the present thread. */
     int unwrittenCount;
@@ -35,6 +37,7 @@ final class CallerChannel implements Executor {
         this.context = context;
         this.channel = channel;
         lingeringClose = new LingeringClose(channel);
+        receiveDelay = new ReceiveDelay(channel);
         channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
     }
 

@@ -61,7 +61,7 @@ final class RelayedCall implements ReplyListener {
     private final boolean grpc;
     private final boolean grpcInference;
     private final Consumer<GatewayResponse> replyWriter;
-    private final long arrivalNanos = System.nanoTime();
+    private final long arrivalNanos;
     private final List<AsciiString> fields = new ArrayList<>();
     private final RequestHead head = new RequestHead();
     private long headerTimeoutNanos = GatewayRequest.NO_TIMEOUT;
@@ -84,6 +84,7 @@ final class RelayedCall implements ReplyListener {
         this.caller = caller;
         this.headers = headers;
         this.replyWriter = replyWriter;
+        arrivalNanos = System.nanoTime() - caller.receiveDelay.measureNanos();
         router = caller.context.router();
         path = AsciiString.of(Objects.requireNonNullElse(headers.path(), "/"));
         grpc = isGrpc(headers);

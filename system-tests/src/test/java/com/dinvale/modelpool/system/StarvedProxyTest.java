@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.launcher.Posix;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
 import java.net.Socket;
@@ -48,7 +47,6 @@ class StarvedProxyTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "starved-proxy-replies-late.md", message = "the time from sending to the fallback")
     void timeBeforeTheRequestIsReadCountsAgainstItsTimeout(@TempDir Path directory) throws Exception {
         try (InProcessGateway gateway = new InProcessGateway(Security.LOOPBACK);
                 TestProxy proxy = TestProxy.start(

@@ -321,7 +321,7 @@ final class Attempt<P> {
         } else if (refused.getCause() == Refused.Cause.EXPIRED) {
             recordTimeout();
         }
-        recordPressure(refused.getCpuPressure(), nowNanos);
+        recordPressure(refused.getCpuPressure(), 0, nowNanos);
         if (trial && refused.getRunNanos() > 0) {
             call.queue.admission.recordTrialTimeout(nowNanos);
         }
@@ -340,8 +340,8 @@ final class Attempt<P> {
         call.onAttemptRefused(this, refused.getCause());
     }
 
-    private void recordPressure(double pressure, long nowNanos) {
-        call.queue.admission.recordPressure(pressure, nowNanos);
+    private void recordPressure(double pressure, long costNanos, long nowNanos) {
+        call.queue.admission.recordPressure(pressure, costNanos, nowNanos);
         if (call.queue.admission.isCpuLimited()) {
             route.statistics.recordCpuLimit();
         }
@@ -359,6 +359,7 @@ final class Attempt<P> {
 
     private void onCompleted(Completed completed, P outputs, long nowNanos) {
         setUnconfirmed(unconfirmed && completed.getCrashed());
+        long costNanos = completed.getServiceNanos() - completed.getCpuWaitNanos();
         model.cpuWait.addSample((double) completed.getCpuWaitNanos());
         long transitNanos = Math.max(0, nowNanos - sentNanos - completed.getQueueNanos() - completed.getServiceNanos());
         // A worker cannot see how long a message has waited for its event loop. The limit keeps a slow network out.
@@ -366,6 +367,7 @@ final class Attempt<P> {
         recordPressure(
                 completed.getCpuPressure()
                         + (double) unseenWaitNanos / (double) model.getPolicy().getDeadlineNanos(),
+                costNanos,
                 nowNanos);
         endAttempt(new SlotReport(false, completed.getBacklog(), completed.getFreeInNanos()), nowNanos);
         if (completed.getStatus() == Completed.Status.OK) {
@@ -380,7 +382,6 @@ final class Attempt<P> {
             }
             if (measured && (!unproven || route.replicas.isServing(replica))) {
                 model.serviceTime.addSample(Math.min(serviceNanos, sampleLimitNanos));
-                long costNanos = serviceNanos - completed.getCpuWaitNanos();
                 model.cost.addSample(Math.min(costNanos, sampleLimitNanos));
                 route.statistics.recordServiceTime(costNanos);
                 model.preemptedTime.addSample(completed.getPreemptedNanos());

@@ -17,6 +17,8 @@ public final class CpuPressure {
     /** A model that needs nearly its whole deadline must not shed all other work for the shortest wait. */
     private static final int MIN_SLACK_DIVISOR = 4;
 
+    private static final int HARMLESS_SLACK_DIVISOR = 8;
+
     /** By priority rank. Only the latest sample counts, so that a stall leaves no trace; gateways take medians. */
     private final double[] pressures = new double[SlotOrder.PRIORITY_COUNT];
 
@@ -27,8 +29,10 @@ public final class CpuPressure {
     void recordRequest(Priority priority, long deadlineNanos, ExecutionTime time, long nowNanos) {
         long costNanos = time.cpuNanos() + time.blockedNanos();
         long slackNanos = Math.max(1, Math.max(deadlineNanos - costNanos, deadlineNanos / MIN_SLACK_DIVISOR));
+        // Sharing a CPU slows all computation evenly, whereas a typical wait for a wake-up stands for far longer ones.
+        long harmlessNanos = Math.min(time.cpuNanos() / 2, slackNanos / HARMLESS_SLACK_DIVISOR);
         int rank = SlotOrder.getPriorityRank(priority);
-        pressures[rank] = (double) time.cpuWaitNanos() / (double) slackNanos;
+        pressures[rank] = (double) Math.max(0, time.cpuWaitNanos() - harmlessNanos) / (double) slackNanos;
         expiryNanos[rank] = nowNanos + Math.max(SAMPLE_LIFETIME_NANOS, costNanos + time.cpuWaitNanos());
         sampleCount++;
         // With long deadlines, the CPUs are saturated long before any request suffers.

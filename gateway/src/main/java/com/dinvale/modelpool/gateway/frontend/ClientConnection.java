@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.gateway.frontend.TrafficClassifier.TrafficClass;
+import com.dinvale.modelpool.transport.ReceiveDelay;
 import com.dinvale.modelpool.transport.http.LingeringClose;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -52,6 +53,7 @@ final class ClientConnection implements Executor {
 
     final FrontendState state;
     final Channel channel;
+    final ReceiveDelay receiveDelay;
     final BufferBudget.ConnectionUsage usage = new BufferBudget.ConnectionUsage();
     /** Belongs to the {@link ReadScheduler}. */
     int turnReadCount;
@@ -83,6 +85,7 @@ final class ClientConnection implements Executor {
     ClientConnection(AcceptedConnection accepted, Protocol protocol, boolean multiplexed) {
         state = accepted.state();
         channel = accepted.channel();
+        receiveDelay = new ReceiveDelay(channel);
         loop = accepted.loop();
         loopClass = accepted.loopClass();
         this.protocol = protocol;

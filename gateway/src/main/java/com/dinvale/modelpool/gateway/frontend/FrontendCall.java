@@ -95,8 +95,9 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         this.state = connection.state;
         this.codec = codec;
         this.headers = headers;
-        arrivalNanos = connection.getNanos();
-        body = new RequestBody(connection.channel.alloc(), arrivalNanos);
+        long nowNanos = connection.getNanos();
+        arrivalNanos = nowNanos - connection.receiveDelay.measureNanos();
+        body = new RequestBody(connection.channel.alloc(), nowNanos);
         memory = new CallMemory(connection, codec, headers);
         state.openCallCount.incrementAndGet();
     }

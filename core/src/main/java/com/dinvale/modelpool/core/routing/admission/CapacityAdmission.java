@@ -108,7 +108,8 @@ public final class CapacityAdmission {
                         estimateGatewayWaitNanos(nowNanos), concurrency.estimateWaitNanos(waitingCount.getAsInt() + 1));
         congestedNanos = waitNanos > executionNanos ? nowNanos : congestedNanos;
         // However many requests it holds, a backlog that short delays none of them noticeably.
-        boolean negligible = waitNanos < model.getPolicy().getDeadlineNanos() / THRESHOLDS.negligibleWaitDivisor();
+        boolean negligible =
+                waitNanos + executionNanos < model.getPolicy().getDeadlineNanos() / THRESHOLDS.negligibleWaitDivisor();
         updateOverload(shallow, nowNanos);
         if ((!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * THRESHOLDS.maxWaitShare()))
                 || (overloaded && !shallow && !negligible)) {
@@ -134,9 +135,9 @@ public final class CapacityAdmission {
         return concurrency.isActive();
     }
 
-    /** Takes the CPU pressure from the reply to an attempt, before that attempt ends. */
-    public void recordPressure(double pressure, long nowNanos) {
-        concurrency.recordReply(pressure, replicas.countInFlight(queueDigest), nowNanos);
+    /** Takes the CPU pressure and the cost from the reply to an attempt, before that attempt ends. */
+    public void recordPressure(double pressure, long costNanos, long nowNanos) {
+        concurrency.recordReply(pressure, costNanos, replicas.countInFlight(queueDigest), nowNanos);
     }
 
     /** Whether a request since {@code sinceNanos} has had to expect a wait of more than one execution. */

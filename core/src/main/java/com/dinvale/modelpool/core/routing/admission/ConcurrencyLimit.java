@@ -19,19 +19,25 @@ final class ConcurrencyLimit {
     /** High, because the wait may have a cause that no limit removes, and these requests may still be in time. */
     private static final double CRITICAL_RESERVE_TARGET = 0.35;
 
+    /** Below this, a wait is the noise of an idle host. */
+    private static final double IDLE_PRESSURE = BULK_TARGET / 16;
+
     /** In one period, the logarithm of the limit changes by this times the error. */
     private static final double GAIN = 0.5;
 
     /** The period is the response time, after which a change shows, but at least this. */
     private static final long MIN_PERIOD_NANOS = 150_000_000;
 
-    /** The peak fades over this many periods, and a limit expires after as many without an attempt. */
+    /** The peak and the used slots fade over this many periods, and a limit expires after as many without an attempt. */
     private static final int MEMORY_PERIODS = 8;
 
     private final ModelContext model;
     private final RecentMedian pressure = new RecentMedian();
     private double limit = Double.POSITIVE_INFINITY;
     private double peakInFlightCount;
+
+    /** The slots that the cost of the recent results amounts to. Time that an attempt waits uses no reserve. */
+    private double usedSlots;
 
     /** 1 without pressure, 0 at the target, and negative above it. */
     private double error = 1;
@@ -65,9 +71,12 @@ final class ConcurrencyLimit {
         return inFlightCount + 1 <= limit;
     }
 
-    /** {@code inFlightCount} includes the attempt whose reply has reported {@code reportedPressure}. */
-    void recordReply(double reportedPressure, int inFlightCount, long nowNanos) {
+    /** {@code inFlightCount} includes the attempt whose reply has reported {@code reportedPressure} and {@code costNanos}. */
+    void recordReply(double reportedPressure, long costNanos, int inFlightCount, long nowNanos) {
         double periods = Math.min(1, (double) (nowNanos - sampleNanos) / (double) getPeriodNanos());
+        double memoryNanos = (double) MEMORY_PERIODS * (double) getPeriodNanos();
+        usedSlots = usedSlots * Math.exp((double) (sampleNanos - nowNanos) / memoryNanos)
+                + (double) costNanos / memoryNanos;
         sampleNanos = nowNanos;
         peakInFlightCount = Math.max(inFlightCount, peakInFlightCount * (1 - periods / MEMORY_PERIODS));
         pressure.addSample(reportedPressure);
@@ -78,7 +87,7 @@ final class ConcurrencyLimit {
             limit = Math.max(1, Math.min(limit, peakInFlightCount) * Math.exp(step));
         } else if (limit > 2 * peakInFlightCount) {
             limit = Double.POSITIVE_INFINITY;
-        } else if (pressure.getMedian() == 0 && reportedPressure == 0) {
+        } else if (Math.max(pressure.getMedian(), reportedPressure) < IDLE_PRESSURE) {
             // The CPUs have returned, so the limit doubles in each response time.
             limit++;
         } else {
@@ -92,10 +101,6 @@ final class ConcurrencyLimit {
     }
 
     private double selectTarget() {
-        // An attempt uses the reserve for its cost only, and not while it waits or is in transit.
-        double usedSlots = Math.min(limit, peakInFlightCount)
-                * (double) model.cost.getMeanNanos()
-                / (double) Math.max(1, model.responseTime.getMeanNanos());
         if (usedSlots * model.gateway.getGatewayCount() <= model.getPolicy().getReserveSlots()) {
             return model.isCritical() ? CRITICAL_RESERVE_TARGET : RESERVE_TARGET;
         }

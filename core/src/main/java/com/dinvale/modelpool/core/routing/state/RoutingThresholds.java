@@ -31,7 +31,7 @@ package com.dinvale.modelpool.core.routing.state;
  * @param maxActiveCalls admitted requests of a gateway, beyond which only models that hold few are admitted
  * @param maxInputBytes the same for their inputs
  * @param maxWaitShare the part of a request's slack that its expected wait may take; the rest covers estimation errors
- * @param negligibleWaitDivisor an overload refuses no request whose wait is below the deadline over this
+ * @param negligibleWaitDivisor an overload refuses no request whose wait and execution take less than the deadline over this
  * @param minOverloadNanos a backlog is a sustained overload after this time, and after that rest of the deadline
  * @param scaleOutDivisor loads suspend the overload state if they add the ready replicas over this; churn must not
  * @param settleNanos and for this long after they end, until the mean response time reflects the new replicas
@@ -139,7 +139,7 @@ public record RoutingThresholds(
             /* maxActiveCalls= */ 65_536,
             /* maxInputBytes= */ 256L << 20,
             /* maxWaitShare= */ 0.75,
-            /* negligibleWaitDivisor= */ 64,
+            /* negligibleWaitDivisor= */ 256,
             /* minOverloadNanos= */ 250 * MILLISECOND,
             /* scaleOutDivisor= */ 4,
             /* settleNanos= */ 500 * MILLISECOND,
