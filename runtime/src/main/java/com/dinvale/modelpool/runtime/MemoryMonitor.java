@@ -13,6 +13,9 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
     /** Other requests may exceed the limit by this much, until a stopped one has freed its memory. */
     private static final long OVERDRAFT_BYTES = 32 << 20;
 
+    /** A request up to this size is blamed for an excess only if there is no larger one. */
+    private static final long SMALL_REQUEST_BYTES = 8 << 20;
+
     private static final long MIN_PERIOD_CPU_NANOS = 2_000_000;
 
     /** If this many requests have been stopped without a return below the limit, the excess is not theirs. */
@@ -98,6 +101,15 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
         heap.releaseFreePages();
     }
 
+    /** glibc's part would wait for a stopped request that is freeing its strings, and follows that request anyway. */
+    private void releaseFreedMemory() {
+        if (isStopping()) {
+            heap.releaseFreePages();
+        } else {
+            ProcessMemory.releaseFreedMemory();
+        }
+    }
+
     /** Includes the tensors that have been allocated, but not yet written. */
     private long measureRoomBytes() {
         return ProcessMemory.getLimitBytes() - measureUsedBytes();
@@ -127,10 +139,13 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
         if (newBytes == 0 || newBytes <= measureRoomBytes()) {
             return true;
         }
-        ProcessMemory.releaseFreedMemory();
+        releaseFreedMemory();
         long missingBytes = heap.countNewBytes(byteCount) - measureRoomBytes();
-        if (missingBytes <= 0 || missingBytes > OVERDRAFT_BYTES) {
-            return missingBytes <= 0;
+        if (missingBytes <= 0) {
+            return true;
+        }
+        if (missingBytes > OVERDRAFT_BYTES && own.tensorBytes + byteCount > SMALL_REQUEST_BYTES) {
+            return false;
         }
         if (isStopping()) {
             return true;
@@ -179,7 +194,7 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
     private synchronized long checkProcess() {
         long roomBytes = ProcessMemory.getLimitBytes() - ProcessMemory.readResidentBytes();
         if (roomBytes < 0) {
-            ProcessMemory.releaseFreedMemory();
+            releaseFreedMemory();
             roomBytes = measureRoomBytes();
         }
         if (roomBytes >= 0) {
@@ -191,16 +206,17 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
         if (sessionBytes == 0 || stopCount >= MAX_STOP_COUNT) {
             ReplicaExit.exitProcess(ModelProtocol.OUT_OF_MEMORY_STATUS, "");
         }
-        if (!stopping || growthBytes > OVERDRAFT_BYTES) {
+        // Beside a stopped request, only further growth shows that another one takes too much.
+        if (!stopping || (-roomBytes > OVERDRAFT_BYTES && growthBytes > SMALL_REQUEST_BYTES)) {
             boolean blamesAny = !stopping && growthBytes > OVERDRAFT_BYTES;
-            Registration largest = findLargestRequest(blamesAny ? -1 : ProcessMemory.MIN_CHECKED_BYTES);
+            Registration largest = findLargestRequest(blamesAny ? -1 : SMALL_REQUEST_BYTES);
             if (largest != null) {
                 stopRequest(largest);
             } else if (stopping && growthBytes > ProcessMemory.getLimitBytes()) {
                 ReplicaExit.exitProcess(ModelProtocol.OUT_OF_MEMORY_STATUS, "an operator could not be stopped");
             }
         }
-        return OVERDRAFT_BYTES;
+        return 0;
     }
 
     private boolean isStopping() {
