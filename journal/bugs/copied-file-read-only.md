@@ -16,5 +16,7 @@ Found by a model-run black-box test: under root that worked in 0.3.0.
 | Denying the writes with Landlock | Not built. It cannot protect a pool in `/tmp`, and denies hard links into `HOME` and files beside the socket |
 | Another owner and mode 0755 | Not built. `cp -a` keeps the owner, so that even `chmod u+w` would no longer help |
 | A user namespace in which the files' group is unmapped | Not built. Containers forbid it, and the program would lose its other capabilities |
+| Giving up a file's lease when it is opened for writing, and reading it before each result | Not built. SQLite would then open its database for writing, and each result would wait for a checksum of all of it |
+| The immutable attribute | Not built. `chmod +x` would fail as with the bind mount, and `rm -r` could not delete a crashed worker's directory |
 
 **Test.** `ProgramLifecycleTest.programOfRootCanWriteToItsCopyOfAnArchiveFile`; `ArchiveIntegrityTest.programOfRootCanWriteToItsCopyOnTmpfs` is expected to fail.

@@ -2,10 +2,16 @@
 
 Recorded by the project.
 
-**Cause.** `RLIMIT_DATA` counts only one process's private mappings, a program's tree is sampled every 100 ms, and the allowance for inputs never shrank.
+**Cause.** Without a cgroup, resident memory can only be [sampled](../memory-limit.md), and `/proc` does not show who has allocated a file in memory.
 
-**Partial fix.** The allowance of every runtime ends within 2 s of its inputs (`InputAllowance`). A replica keeps as much as its processes have grown meanwhile, because a limit below what an allocator has kept would fail the next small request. Once a second, a program's sum also gets the `memfd` files and deleted files of `/dev/shm` that it has open (`MemoryFiles`).
+**Partial fix.** The period of the samples follows the room that is left, instead of being 100 ms. The allowance for inputs ends with them, except as far as a program has grown. `MemoryFiles` counts `memfd` files and deleted files of `/dev/shm` that a program has open, or has mapped and closed, and its `HOME` on tmpfs.
 
-**Still open.** A program can exceed the limit between two samples, or with files in memory that it has closed. `/proc` does not show who has allocated those. Only a cgroup charges each page to the process that caused it, and the worker of the Kubernetes manifest can create none. Using one where it is delegated was not attempted.
+**Still open.**
 
-**Tests.** `allowanceForInputsEndsWithThem` in `ContainmentTest` and `ProgramResourcesTest`, and the latter's `allowanceStillCoversWhatTheProgramHasRetained` and `memoryInUnmappedFilesCountsTowardsTheLimit`; `memoryInClosedFilesCountsTowardsTheLimit` is expected to fail.
+- A replica can exceed the limit between two samples. Three ONNX requests that allocated at once on three busy CPUs exceeded it by at most 143 MiB. An idle program that wakes is sampled within 100 ms.
+- Named files in `/dev/shm` count only as far as they are mapped and touched.
+- Files that are mapped and closed count in full only for a worker with `CAP_CHECKPOINT_RESTORE` or `CAP_SYS_ADMIN`, which `map_files` needs.
+
+Only a cgroup charges each page to the process that caused it, and the worker of the Kubernetes manifest can create none.
+
+**Tests.** `allowanceForInputsEndsWithThem` in `ContainmentTest` and `ProgramResourcesTest`, and the latter's `allowanceStillCoversWhatTheProgramHasRetained`, `programIsKilledLongBeforeItHasTouchedAllItsPages`, `backgroundProcessIsLimitedBetweenRequests`, `memoryInUnmappedFilesCountsTowardsTheLimit` and `memoryInClosedFilesCountsTowardsTheLimit`; `memoryInFilesThatNoProcessHoldsCountsTowardsTheLimit` is expected to fail.

@@ -6,7 +6,7 @@ Found by a model-run black-box test of workers: 8 loops that collect small rows 
 
 **Fix.** The limit is 32 MiB higher. `MemoryMonitor` samples every 2 ms while requests run, and terminates the oldest once they use that reserve. A failed call with `errno` `ENOMEM` counts as out of memory. A counting allocator was rejected: an upcall cannot throw a C++ exception, and strings bypass it.
 
-A single operator cannot be terminated, and [can still reach the limit](onnx-operator-exhausts-memory.md).
+A single operator cannot be terminated, and [could still reach the limit](onnx-operator-exhausts-memory.md). The reserve has since gone, [with `RLIMIT_DATA`](../memory-limit.md).
 
 **Cost.** One more thread in each ONNX process. Its effect on latency was not measured.
 

@@ -27,8 +27,8 @@ With fresh replicas of 64 MiB for every four `ZipMap` batches, and small request
 | A glibc arena reserved for the JVM | After a failure, glibc moves a thread to any other arena |
 | No compilation during a request | The two crashes above were in the collector |
 
-**Still open.** The monitor must get a CPU before the operator has used 20 MiB of the reserve, which takes tens of milliseconds. Otherwise, and for a second request that exhausts the memory meanwhile, only the fixes in the first table apply. No test shows that every time.
+**Final fix.** In 0.4.0 the monitor had to get a CPU before the operator had used 20 MiB of the reserve, and stopped one request at a time. The process now has [no `RLIMIT_DATA`](../memory-limit.md), so no allocation of the JVM fails, and a late monitor only costs memory. Of the first table, only the last row remains. Several requests can be stopped at once.
 
-**Cost.** A request that has used the reserve now fails even if its last operator succeeds. Linking the upcall adds 17 to 33 ms to the start of an ONNX process without an ahead-of-time cache.
+**Cost.** A request that has been stopped fails even if its last operator succeeds. Linking the upcall adds 17 to 33 ms to the start of an ONNX process without an ahead-of-time cache.
 
-**Tests.** `AllocationHookTest`, and `ContainmentTest` of the worker: `operatorIsStoppedBeforeItReachesTheLimit`, `operatorThatExhaustsTheMemoryFailsOnlyItsRequest` and `outputWhoseShapeExceedsTheHeapIsRefused`. The other rows of the first table depend on timing, and were checked only with the black-box case.
+**Tests.** `AllocationHookTest`, and `ContainmentTest` of the worker: `operatorIsStoppedLongBeforeItsEnd`, `operatorsThatExhaustTheMemoryFailOnlyTheirRequestsWhileTheMonitorIsStarved` and `outputWhoseShapeExceedsTheHeapIsRefused`. The second did not crash 0.4.0 in 20 rounds, so it also asserts that the shared limit is gone.

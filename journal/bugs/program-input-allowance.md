@@ -4,6 +4,6 @@ Found by a model-run black-box test of workers: inputs of 32 MiB got 4 replicas 
 
 **Cause.** Only the supervisor's limit was raised.
 
-**Fix.** `Program.addInputs` raises the limit of each process and of their sum.
+**Fix.** `Program.addInputs` raises the limit of the program's processes.
 
-**Test.** `ProgramLifecycleTest.programGetsAnAllowanceForItsInputs`.
+**Test.** `ProgramResourcesTest.allowanceForInputsEndsWithThem`.

@@ -8,7 +8,6 @@ not repeated). With stacks of 256 KiB all requests succeeded.
 
 **Cause:** `RLIMIT_DATA` counts the whole stack of each thread, including untouched pages.
 
-**Fix:** none; the bug is open, and no fix was attempted. Proposed: add the slot count times
-the stack size to `RLIMIT_DATA`; resident memory is checked separately.
+**Fix:** only [resident memory](../memory-limit.md) counts. That also fixes the untouched buffers of OpenBLAS and the heap of a JVM.
 
-**Test:** none in the repository.
+**Test:** `threadStacksAndOtherUntouchedMappingsDoNotCount` and `javaProgramCollectsItsGarbageWithinTheDefaultMemory` in `ProgramResourcesTest`.

@@ -53,6 +53,7 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
 
         @Override
         public void close() {
+            ProcessMemory.shrinkOwnArena();
             if (exceeded) {
                 // While it is registered, no other request is stopped for its memory.
                 ProcessMemory.releaseFreedMemory();

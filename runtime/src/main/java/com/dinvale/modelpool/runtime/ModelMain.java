@@ -148,6 +148,8 @@ public final class ModelMain {
                         ByteBuffer.allocate(Long.BYTES).putLong(e.neededBytes).array());
             case UnpackedArchive.FilesEvictedException e -> channel.setTextReply(ModelProtocol.FILES_EVICTED, "");
             case OutOfMemoryError e -> channel.setTextReply(ModelProtocol.OUT_OF_MEMORY, "");
+            case OperationFailedException e ->
+                channel.setTextReply(ModelProtocol.FAILED, String.valueOf(e.getMessage()));
             default -> channel.setTextReply(ModelProtocol.FAILED, error.toString());
         }
     }

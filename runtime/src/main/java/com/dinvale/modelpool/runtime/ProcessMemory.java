@@ -20,6 +20,11 @@ final class ProcessMemory {
     /** A thread touches at most about this many bytes of new pages in a nanosecond of CPU time. */
     static final int MAX_GROWTH_BYTES_PER_NANO = 4;
 
+    /** At least glibc's {@code FASTBIN_CONSOLIDATION_THRESHOLD}, and below its threshold for a mapping. */
+    private static final long ARENA_SHRINK_BLOCK_BYTES = 64 << 10;
+
+    private static final MemorySegment MALLOC = Libc.findFunction("malloc");
+    private static final MemorySegment FREE = Libc.findFunction("free");
     private static final byte[] STATM_TEXT = new byte[128];
     private static final AtomicLong INPUT_BYTES = new AtomicLong();
 
@@ -89,6 +94,14 @@ final class ProcessMemory {
             action.run();
         }
         Libc.callFunction(Libc.findFunction("malloc_trim"), 0, 0, 0, 0);
+    }
+
+    /**
+     * Shrinks the calling thread's malloc arena. {@code malloc_trim} leaves the free end of a secondary arena resident, and
+     * small blocks are only merged into it. Only freeing a large block releases it.
+     */
+    static void shrinkOwnArena() {
+        Libc.callFunction(FREE, Libc.callLongFunction(MALLOC, ARENA_SHRINK_BLOCK_BYTES, 0, 0, 0), 0, 0, 0);
     }
 
     /** {@code statm} begins with the pages that are mapped, those that are resident, and the shared ones among those. */

@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * the kernel can take them back. Any thread may add and remove inputs; one thread measures.
  */
 final class ProgramMemory {
-    /** The search for files in memory takes at most about this part of one CPU. */
+    /** The search for files in memory takes about this part of one CPU, unless its longest period needs more. */
     private static final int FILE_SEARCH_COST_DIVISOR = 200;
 
-    private static final long MAX_FILE_SEARCH_PERIOD_NANOS = 1_000_000_000;
+    private static final long MAX_FILE_SEARCH_PERIOD_NANOS = 100_000_000;
 
     private final @Nullable Path homeDirectoryInMemory;
     private final AtomicLong inputBytes = new AtomicLong();
