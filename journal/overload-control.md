@@ -20,6 +20,9 @@ shared 32-core machine with a load average of 40 to 60, where a request cost abo
 | Cold code is slow, and a collapsed pool completes too little to warm up | On three CPUs a request cost the loop about 2 ms in the first seconds, and 0.75 ms a minute later | Not ended, but the limit lets the pool work through it |
 | Proxies send duplicates | 9.4% of the calls, which is their budget of a tenth | Unchanged. They fell to a fifth or less with the other loops (below) |
 
+0.3.0 (fb3a3fd) was no clear improvement. In the first small scenario below it had 99.5% of the receipts and 98.6% of the fraud scores in time, and 283 invoices/s,
+with the same collapse at the start and the same idle slots. That is better than d58caf23's run, and its workers used 1.27 instead of 1.53 cores. But the machine was
+less busy then, and d58caf23's own runs vary as much, so no later change was found to be at fault. Near saturation, a tenth more overhead would be enough to explain a difference.
 
 ## Design
 
@@ -88,8 +91,11 @@ Small runs, one each:
 |---|---|---|
 | `month-end-tight-cpu` cut to 40 s, 14 workers on three CPUs, one gateway, gRPC: receipts and fraud scores in time; invoices/s | 98.8%, 88.6%; 299 | 99.4%, 99.4%; 580 (243 and 338 before the fix for slow replicas) |
 | `cpu-half-affinity`, `burn`, scale 0.25: receipts and small models in time; CPU time in results; invoices/s during the shortage | 100%, 100%; 100%; 39 | 100%, 100%; 90%; 32 |
+| `cpu-quarter-competition`, `burn`, scale 0.25, at 727a08f4: receipts in time; admitted receipts, invoices and small requests that ended as `DEADLINE`; CPU time in results; invoices/s 3 to 8 s after the CPUs' return | 62%; 37%, 10%, 8.7%; 26%; 83 | 65%; 17%, 1.5%, 0.6%; 59%; 55 |
 
-Where thread priorities alone protect the critical model, as in the second row, the limit costs a tenth of the CPU time that is left.
+Where thread priorities alone protect the critical model, as in the second row, the limit costs a tenth of the CPU time that is left. In the third, a thread
+gets about a fifth of a CPU, so a receipt needs 160 of its 180 ms however little else runs. That run preceded the fourth step above, which shortened the recovery in the second row, and was not repeated.
+`cpu-half-affinity` with `wait` is no shortage at this scale, since the workers need less than the one CPU that is left.
 
 ## What remains
 
@@ -106,4 +112,4 @@ Where thread priorities alone protect the critical model, as in the second row, 
 8. **Credits for large results** are not built.
 9. **No heuristic was deleted.** `DigestProfile.arePeersStalled` reacts within one service time, before a median can, so it was left. Whether it, `ArrivalDispersion` and the
    planner's `correction` are still needed was not measured. Routing has two more thresholds, and `ConcurrencyLimit` has its targets.
-10. **Not measured:** three seeds of each shortage scenario, models of 1 ms or of seconds, rollouts during a shortage (whose timeouts may count against a good version), and CPU quotas.
+10. **Not measured:** three seeds of each shortage scenario, `stalls` on real processes, models of 1 ms or of seconds, rollouts during a shortage (whose timeouts may count against a good version), and CPU quotas.
