@@ -19,7 +19,7 @@ The earlier entry rejected this for three costs. Each has an answer:
 | Cost | Answer |
 |---|---|
 | Every model's first load would be a revision | A first version is stable by declaration, and has no stored record. Its phase is the leader's observation, on which no request depends |
-| `get` and `apply` would meet 412 | `Policy.progress_revisions` is the latest run of revisions that only recorded progress, and `If-Match` accepts them all. The range counts only while it ends at the current revision, so a writer that does not know it, such as a 0.4.0 leader, invalidates it |
+| `get` and `apply` would meet 412 | `Policy.progress_revisions` is the latest run of revisions that only recorded progress, and `apply` repeats its request at the current revision if its file's is in that run. At first `If-Match` itself accepted them all. That broke its contract: a linearizability checker saw 5 of 477 conditional writes land two revisions after their base. The range counts only while it ends at the current revision, so a writer that does not know it, such as a 0.4.0 leader, invalidates it |
 | Every node is told of every stage | Proposals share one revision, at most five times a second. In virtual time, 100 simultaneous rollouts of idle models take at most 20 revisions (`IdleRolloutTest`) |
 
 Two consequences of the first answer were accepted. A rollout now checks its signature against a first version that was never loaded, where

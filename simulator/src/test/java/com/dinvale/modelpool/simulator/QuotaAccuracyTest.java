@@ -69,6 +69,12 @@ class QuotaAccuracyTest {
     }
 
     @Test
+    void manyGatewaysShareASmallBurst() {
+        assertThat(computeMeanExcessPoints("64 gateways, burst 10", 300_000, 12))
+                .isLessThan(0.3);
+    }
+
+    @Test
     void gatewayTooDistantToWaitForTokensPrefetchesThem() {
         assertThat(findExperiment("40 gateways, 90%, burst 400")
                         .runExperiment(1, 100 * World.MILLISECOND)

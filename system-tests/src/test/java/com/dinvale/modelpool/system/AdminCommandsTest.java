@@ -87,6 +87,19 @@ class AdminCommandsTest {
     }
 
     @Test
+    void fileFromBeforeAPromotionStillApplies() throws IOException {
+        String digest = cluster.pushModel("promoted", 1, 2000);
+        cluster.runCommand("rollout", "start", "triage", digest, "--approve").requireSuccess();
+        String pool = cluster.runCommand("get").requireSuccess();
+
+        cluster.runCommand("rollout", "status", "triage", "--wait").requireSuccess();
+
+        assertThat(cluster.runCommand("get").requireSuccess()).isNotEqualTo(pool);
+        assertThat(applyText(pool.replace("rate: 1000", "rate: 999")).requireSuccess())
+                .contains("Acknowledged");
+    }
+
+    @Test
     void mergeAddsAModelAndDeleteRemovesOnlyThatOne() throws IOException {
         String file = "models: [{name: extra, approved_digests: ['" + oldDigest + "'], quota: {rate: 3}}]";
         assertThat(applyText(file, "--merge").requireSuccess()).contains("+ extra", "Acknowledged");

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.cli.admin;
 
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.client.admin.AdminReply;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -44,12 +45,23 @@ public final class ApplyCommand extends ChangeCommand {
 
     @Override
     protected void runCommand(AdminClient client) {
-        printChange(sendChange(
-                        client,
-                        merge ? "/v1/pool?merge" : "/v1/pool",
-                        request.join().body(),
-                        request.join().revision(),
-                        new ChangeOptions((merge ? "merge " : "apply ") + file.getFileName(), prune, reapprove))
-                .requireSuccess());
+        ChangeOptions options = new ChangeOptions((merge ? "merge " : "apply ") + file.getFileName(), prune, reapprove);
+        OptionalLong revision = request.join().revision();
+        for (int attempt = 1; ; attempt++) {
+            AdminReply reply = sendChange(
+                    client,
+                    merge ? "/v1/pool?merge" : "/v1/pool",
+                    request.join().body(),
+                    revision,
+                    options);
+            // The progress of a rollout is in no pool file, so its revisions make none stale.
+            revision = reply.status() == 412 && !merge && attempt < MAX_ATTEMPTS
+                    ? GetCommand.findUneditedRevision(client, revision.orElseThrow())
+                    : OptionalLong.empty();
+            if (revision.isEmpty()) {
+                printChange(reply.requireSuccess());
+                return;
+            }
+        }
     }
 }

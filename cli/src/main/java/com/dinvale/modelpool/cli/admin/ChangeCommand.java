@@ -12,6 +12,9 @@ import tools.jackson.databind.JsonNode;
 
 /** A command that replaces the pool. */
 abstract class ChangeCommand extends AdminCommand {
+    /** Of a change that keeps meeting a newer revision. */
+    static final int MAX_ATTEMPTS = 30;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(115);
     private static final int MAX_PRINTED_CHANGES = 50;
 

@@ -5,7 +5,6 @@ import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,18 +28,6 @@ public final class DiffCommand extends AdminCommand {
     @Option(names = "--merge", description = "Compare only the file's models, as 'apply --merge' changes them.")
     boolean merge;
 
-    /** Only the leader knows whether the later revisions have merely recorded the progress of rollouts. */
-    private static boolean isStale(AdminClient client, long revision) {
-        return client.sendRequest(
-                                "GET",
-                                "/v1/pool",
-                                null,
-                                Map.of("If-Match", Long.toString(revision)),
-                                Duration.ofSeconds(60))
-                        .status()
-                == 412;
-    }
-
     @Override
     protected void runCommand(AdminClient client) {
         PoolFile proposed = PoolFile.readFile(file);
@@ -48,7 +35,8 @@ public final class DiffCommand extends AdminCommand {
         long revision = current.revision().orElseThrow();
         if (!merge
                 && proposed.revision().orElse(revision) != revision
-                && isStale(client, proposed.revision().getAsLong())) {
+                && GetCommand.findUneditedRevision(client, proposed.revision().getAsLong())
+                        .isEmpty()) {
             System.err.println("modelpool: " + file + " has revision "
                     + proposed.revision().getAsLong() + ", but the pool is at revision " + revision
                     + "; 'apply' will refuse it");

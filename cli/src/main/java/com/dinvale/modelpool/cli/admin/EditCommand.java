@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A read-modify-write of one model or of the pool. If another change of it comes in between, it starts again, so that neither is lost. */
 abstract class EditCommand extends ChangeCommand {
-    private static final int MAX_ATTEMPTS = 30;
     private static final long MAX_BACKOFF_NANOS = 200_000_000;
 
     /** Edits the model {@code name}, or with null every model. */

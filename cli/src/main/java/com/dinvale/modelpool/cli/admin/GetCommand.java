@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.client.admin.AdminReply;
+import java.util.OptionalLong;
 import picocli.CommandLine.Command;
 
 /** Prints the pool. */
@@ -16,6 +17,14 @@ public final class GetCommand extends AdminCommand {
             reply.requireSuccess();
         }
         return PoolFile.parseJson(reply.body().getBytes(UTF_8));
+    }
+
+    /** Returns the pool's revision if those after {@code revision} have only recorded the progress of rollouts. */
+    static OptionalLong findUneditedRevision(AdminClient client, long revision) {
+        AdminReply reply = client.sendRequest("GET", "/v1/pool/revision?unedited_since=" + revision, null);
+        return reply.status() == 200
+                ? OptionalLong.of(reply.parseJson().path("revision").asLong())
+                : OptionalLong.empty();
     }
 
     @Override

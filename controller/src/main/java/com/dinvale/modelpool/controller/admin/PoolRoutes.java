@@ -96,7 +96,8 @@ public final class PoolRoutes {
     }
 
     public void registerRoutes(AdminRoutes routes) {
-        routes.addRoute("GET", "/v1/pool", this::getPool);
+        routes.addRoute("GET", "/v1/pool", _ -> getPool());
+        routes.addRoute("GET", "/v1/pool/revision", this::getRevision);
         routes.addRoute("GET", "/v1/fence", _ -> {
             long revision = writer.getState().policy().getRevision();
             return writer.awaitAcknowledgement(revision).thenApply(_ -> Map.of("revision", revision));
@@ -132,19 +133,20 @@ public final class PoolRoutes {
     }
 
     /** Waits for the changes that are already decided, so that {@code artifacts gc} misses no approval whose lookup is old. */
-    private CompletableFuture<?> getPool(AdminRequest request) {
-        OptionalLong expectedRevision = parseIfMatch(request.ifMatch());
-        return writer.commitChange(Author.SYSTEM, state -> {
-                    expectedRevision.ifPresent(revision -> new ChangeScope.WholePool()
-                            .checkRevision(state.policy(), state.message().getRevocationsList(), revision));
-                    return null;
-                })
+    private CompletableFuture<?> getPool() {
+        return writer.commitChange(Author.SYSTEM, _ -> null)
                 .thenApplyAsync(
                         state -> new PoolFile(
                                         OptionalLong.of(state.policy().getRevision()),
                                         state.policy().getPolicy().getModelsList())
                                 .formatTree(),
                         executor);
+    }
+
+    private CompletableFuture<?> getRevision(AdminRequest request) {
+        PolicySnapshot policy = writer.getState().policy();
+        ChangeScope.WholePool.checkUnedited(policy, request.getLong("unedited_since", policy.getRevision()));
+        return CompletableFuture.completedFuture(Map.of("revision", policy.getRevision()));
     }
 
     private List<HistoryView> listHistory(AdminRequest request) {

@@ -209,7 +209,7 @@ class ModelRoutesTest implements StateWriter {
     }
 
     @Test
-    void conditionalReadIsStaleAfterAnEditButNotAfterRolloutProgress() {
+    void rolloutProgressIsNoEditButIfMatchIsExact() {
         ModelPolicy model = state.policy().findModel("a");
         state = state.applyCommand(RolloutCommands.createProgressCommand(
                         List.of(new RolloutProposal(model, RolloutRecords.getRecord(model))),
@@ -217,10 +217,14 @@ class ModelRoutesTest implements StateWriter {
                         state.policy())
                 .build());
 
-        assertThat(sendRequest("GET", "/v1/pool", "2", "").path("revision").asLong())
+        assertThat(sendRequest("GET", "/v1/pool/revision?unedited_since=2", "", "")
+                        .path("revision")
+                        .asLong())
                 .isEqualTo(3);
+        assertStale("PUT", "/v1/pool", "2", formatPool(formatModel("a", 'a', 5), formatModel("b", 'b', 1)));
         sendRequest("PUT", "/v1/pool/models/b", "", formatModel("b", 'b', 7));
-        assertStale("GET", "/v1/pool", "2", "");
+        assertThatThrownBy(() -> sendRequest("GET", "/v1/pool/revision?unedited_since=2", "", ""))
+                .isInstanceOf(StaleRevisionException.class);
     }
 
     @Test

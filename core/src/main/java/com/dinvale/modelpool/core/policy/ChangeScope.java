@@ -30,7 +30,13 @@ public sealed interface ChangeScope {
     record WholePool() implements ChangeScope {
         @Override
         public void checkRevision(PolicySnapshot current, List<Revocation> revocations, long expectedRevision) {
-            // The progress of a rollout is in no pool file, so it conflicts with no edit.
+            if (expectedRevision != current.getRevision()) {
+                throw createStaleFailure(current, expectedRevision);
+            }
+        }
+
+        /** Throws unless every revision after {@code expectedRevision} has only recorded the progress of rollouts. */
+        public static void checkUnedited(PolicySnapshot current, long expectedRevision) {
             if (expectedRevision > current.getRevision()
                     || expectedRevision < RolloutCommands.getLastEditedRevision(current.getPolicy())) {
                 throw createStaleFailure(current, expectedRevision);

@@ -14,10 +14,10 @@ import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
+import com.dinvale.modelpool.core.policy.ChangeScope;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -220,8 +220,7 @@ class CommittedRolloutTest {
     }
 
     private void checkRevision(long revision) {
-        new PoolChange(List.of(fixture.getPolicy()), OptionalLong.of(revision), false, false)
-                .checkPreconditions(pool.policy, List.of());
+        ChangeScope.WholePool.checkUnedited(pool.policy, revision);
     }
 
     @Test
