@@ -90,7 +90,7 @@ public final class WorkerCore<P> {
         publishTable();
         scheduler.scheduleRepeating(MEASUREMENT_PERIOD_NANOS, () -> {
             boolean wasShortOfCpu = shortOfCpu;
-            shortOfCpu = endpoint.getCpuPressure().takeShortage();
+            shortOfCpu = endpoint.getCpuPressure().takeSustainedShortage();
             if (residency.refreshServiceTimes() || shortOfCpu != wasShortOfCpu) {
                 publishChanges();
             }

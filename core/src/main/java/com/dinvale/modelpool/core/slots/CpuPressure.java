@@ -19,12 +19,18 @@ public final class CpuPressure {
 
     private static final int HARMLESS_SLACK_DIVISOR = 8;
 
+    /** More periods than the process starts of a surge saturate the CPUs for. */
+    private static final int SUSTAINED_PERIOD_COUNT = 10;
+
     /** By priority rank. Only the latest sample counts, so that a stall leaves no trace; gateways take medians. */
     private final double[] pressures = new double[SlotOrder.PRIORITY_COUNT];
 
     private final long[] expiryNanos = new long[SlotOrder.PRIORITY_COUNT];
     private int sampleCount;
     private int delayedCount;
+
+    /** Rises in each period with a shortage and falls in each other one, between 0 and {@link #SUSTAINED_PERIOD_COUNT}. */
+    private int shortagePeriodCount;
 
     void recordRequest(Priority priority, long deadlineNanos, ExecutionTime time, long nowNanos) {
         long costNanos = time.cpuNanos() + time.blockedNanos();
@@ -54,5 +60,15 @@ public final class CpuPressure {
         sampleCount = 0;
         delayedCount = 0;
         return shortage;
+    }
+
+    /**
+     * Ends a period, and returns whether it had a shortage that has lasted. Loads cause short ones themselves, and delaying
+     * the remaining loads for those would only delay the capacity that they add.
+     */
+    public boolean takeSustainedShortage() {
+        boolean shortage = takeShortage();
+        shortagePeriodCount = Math.clamp(shortagePeriodCount + (shortage ? 1 : -1), 0, SUSTAINED_PERIOD_COUNT);
+        return shortage && shortagePeriodCount == SUSTAINED_PERIOD_COUNT;
     }
 }
