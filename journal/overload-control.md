@@ -97,6 +97,42 @@ Where thread priorities alone protect the critical model, as in the second row, 
 gets about a fifth of a CPU, so a receipt needs 160 of its 180 ms however little else runs. That run preceded the fourth step above, which shortened the recovery in the second row, and was not repeated.
 `cpu-half-affinity` with `wait` is no shortage at this scale, since the workers need less than the one CPU that is left.
 
+## A surge is no shortage
+
+Dense `month-end --tls` regressed. These are alternating runs of 400 workers on a 32-core machine. The first pair had a host stall (a generator lag of 28 and 92 ms), and both
+of its runs failed; 2df6b55a violated P2 in it. The runs of 2df6b55a had 0.2 to 0.4 stolen cores, and those of d58caf23 none.
+
+| | d58caf23 | 2df6b55a |
+|---|---|---|
+| Ramp to 90% of the bound, s | 11, 8, 8 (whole seconds) | 16.0, 11.7, 13.2 |
+| Invoices/s, seconds 23 to 26 (goal 4,770) | 4,521, 5,134, 5,175 | 2,493, 4,206, 3,971 |
+| Refused within the quota | 30,462, 23,267, 21,796 | 46,606, 30,973, 34,284 |
+| Goals met, of 6 | 2, 6, 6 | 2, 3, 5 |
+| p99 of receipts; of small models, ms (last two pairs) | 37.3, 37.3; 31.8, 31.8 | 42.4, 39.7; 43.5, 49.8 |
+| Workers' cores; gateway µs per attempt | 8.85 to 8.98; 246 to 251 | 9.3 to 9.7; 265 to 268 |
+| PSS, MiB | 42,200 to 42,600 | 47,900 to 48,200 |
+| Prefetched before second 0 | 4,742 to 5,316 MiB in 43 to 50 s | 3,809 to 3,878 MiB in 57 to 63 s |
+
+The surge's own process starts saturate the workers' CPUs for 5 to 7 s. A worker reported a shortage after one such second, and then got no elastic replica, standby replica or prefetch,
+although the load budget already bounds the starts. Now it counts the seconds with a shortage up and the others down, and reports one only at a count of ten. The gateways' limit still reacts at once.
+
+The table has one run each, with eight CPUs for the workers on a shared machine. At scale 0.25 they are saturated only during the starts. At scale 0.5 they are saturated throughout, which is a deep shortage.
+The runs were cut to 36 s, except the one before the change at scale 0.5, which ran for 80 s.
+
+| | Before (ccaabc87) | With the count |
+|---|---|---|
+| Scale 0.25: ramp; goals met; stolen cores | 8.6 s; 4 of 6; 0.7 | 7.0 s; 6 of 6; 0.1 |
+| Scale 0.25: invoices/s, seconds 23 to 26 (goal 1,193) | 1,247 | 1,275 |
+| Scale 0.25: ready invoice replicas, seconds 18 to 23 | 31, 50, 64, 76, 79, 87 | 34, 48, 66, 78, 85, 90 |
+| Scale 0.25: prefetched | 736 MiB in 46 s | 708 MiB in 47 s |
+| Scale 0.5: receipts; small models in time | 99.54%; 65% | 99.84%; 82% |
+| Scale 0.5: invoices/s, seconds 23 to 26 (goal 2,385); ready replicas at second 35 | 209; 20 | 373; 63 |
+| Scale 0.5: prefetched; pending at second 0 | 34 MiB; 1,867 MiB | 47 MiB; 1,973 MiB |
+| Scale 0.5: violated promises; stolen cores | P6; 0.2 | P6; 0 |
+
+The gain is small enough for the stolen time to explain it, so these runs do not establish the cause at full size. They do show no collapse with the change.
+The gateways' limit, the cost of a process start and the prefetches were not varied, and d58caf23 was not run at scale 0.25. In a lasting shortage, prefetches and elastic loads still nearly stop.
+
 ## What remains
 
 1. **The onset.** The limit needs eight replies of the model itself, and a starved bulk model gets none. bugs/withheld-cpu-time.md has three tests. A gateway could take
