@@ -133,6 +133,10 @@ The runs were cut to 36 s, except the one before the change at scale 0.5, which 
 The gain is small enough for the stolen time to explain it, so these runs do not establish the cause at full size. They do show no collapse with the change.
 The gateways' limit, the cost of a process start and the prefetches were not varied, and d58caf23 was not run at scale 0.25. In a lasting shortage, prefetches and elastic loads still nearly stop.
 
+That has a price. In the same set-up at scale 0.5, one run of d58caf23 violated P2 and P6, with 98.83% of the receipts in time; all of its misses came in the surge's first three seconds.
+But it served 99.87% of the small models' requests and 953 invoices/s, had 112 invoice replicas at second 32, and prefetched 271 MiB. So in this shortage, the overload control protects the critical model,
+and serves much less other work than d58caf23 did with the same CPU time. Whether the limit or the withheld loads cost more is open.
+
 ## What remains
 
 1. **The onset.** The limit needs eight replies of the model itself, and a starved bulk model gets none. bugs/withheld-cpu-time.md has three tests. A gateway could take
