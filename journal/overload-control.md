@@ -153,3 +153,8 @@ and serves much less other work than d58caf23 did with the same CPU time. Whethe
 9. **No heuristic was deleted.** `DigestProfile.arePeersStalled` reacts within one service time, before a median can, so it was left. Whether it, `ArrivalDispersion` and the
    planner's `correction` are still needed was not measured. Routing has two more thresholds, and `ConcurrencyLimit` has its targets.
 10. **Not measured:** three seeds of each shortage scenario, `stalls` on real processes, models of 1 ms or of seconds, rollouts during a shortage (whose timeouts may count against a good version), and CPU quotas.
+
+## The slower ramp of month-end is not caused by this control
+
+A later comparison at full size found nearly the same ramp with no pressure reported at all, so the rule that loads yield only to a lasting
+shortage has no proven gain there. [The bug's entry](bugs/surge-ramps-slowly.md) has the figures and the cause that was found.

@@ -39,6 +39,10 @@ public final class ModelCommand {
             // The report of a crash takes 300 ms, in which gateways hedge its request to further replicas.
             "-XX:+SuppressFatalErrorMessage",
             "-XX:-AOTReplayTraining",
+            // Class generation runs only while method handles are linked. Compiling it would leave 5 MiB in the C heap
+            // (journal/bugs/surge-ramps-slowly.md).
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=exclude,jdk.internal.classfile.*::*",
             "-Xrs",
             "-Xlog:disable",
             "-Xms4m",
@@ -64,7 +68,6 @@ public final class ModelCommand {
             "-XX:Tier4CompileThreshold=1000000",
             "-XX:Tier4BackEdgeThreshold=100000000",
             // The warm-up input then compiles the intrinsic. Profiled code hashes 7 MB/s when several slots run it.
-            "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.SHA2::implCompress,0.001");
 
     /**

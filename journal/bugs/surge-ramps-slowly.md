@@ -1,0 +1,48 @@
+# A surge ramps up more slowly than in 0.4.0
+
+## How it showed
+
+`benchmarks/dense/run.py month-end --tls` with 400 workers, on an otherwise idle 32-core AMD EPYC virtual machine. The first two rows
+were run alternately, and so were the last two. A run with a star had a stalled host or at least 0.4 stolen cores. 0.4.0 rounds its ramp up
+to whole seconds.
+
+| | Ramp, s | Invoices/s in the first window (goal 4,770) | Receipt p99, ms | Peak PSS, thousands of MiB |
+|---|---|---|---|---|
+| d58caf23 | 11\*, 8, 8 | 4,521\*, 5,134, 5,175 | infinite\*, 37.3, 37.3 | 42 to 43 |
+| 2df6b55a | 16.0\*, 11.7\*, 13.2 | 2,493\*, 4,206\*, 3,971 | 354\*, 42.4\*, 39.7 | 48 |
+| Loads yield only to a lasting shortage | 12.4, 17.5\*, 10.9 | 3,987, 3,492\*, 4,318 | 41.9, 43.6\*, 44.5 | 48 |
+| The same, with no pressure reported | 20.7\*, 11.3, 10.5 | 3,112\*, 4,256, 4,462 | 65.6\*, 40.2, 40.9 | 49 to 50 |
+
+The first run of 2df6b55a violated P2, with a generator lag of 92 ms. No other run violated a promise.
+
+## A wrong guess
+
+The overload control was new, and the surge's process starts saturate the workers' CPUs, so it was the first suspect. The last row
+shows that it explains little of the difference.
+
+## One cause
+
+The memory was the clue: about 4.5 MiB more for each model process. On one worker, a model process had 18 MiB of anonymous memory after
+its first request, against 12 in 0.4.0. The difference was in the C heap.
+
+A start links method handles, for which the JVM generates classes. The new code evidently links a few more, and the JVM then compiles the class
+generator, including `StackMapGenerator.processBlock` with 2,767 bytes. The compiler's memory stays in the C heap. Some processes of 0.4.0
+had the same excess.
+
+## Fix
+
+Model processes exclude `jdk.internal.classfile` from compilation. Two processes each, one run, on a busy machine:
+
+| | Anonymous memory after one request | CPU time until then |
+|---|---|---|
+| Before | 18 MiB | 190 ms |
+| After | 12 MiB | 150 ms |
+
+## Open
+
+- The fix had not been measured at full size when this was written, nor for the start of an ONNX model. It has no test.
+- In another pair of runs, a model process used 120 ms until its first result in 0.4.0, and 155 ms before the fix. Its next 220 requests used 175 and 225 ms.
+  `RequestMeter` is new on that path.
+- Before the surge, 3.7 to 3.9 GiB are prefetched in about 60 s, against 4.7 to 5.3 in about 47 s. Whether workers hold fewer copies, or
+  only fetch fewer bytes twice, is unknown.
+- Workers use 4 to 8% more CPU time, and gateways 6% more for each attempt.
