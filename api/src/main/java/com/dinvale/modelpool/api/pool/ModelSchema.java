@@ -37,8 +37,10 @@ public final class ModelSchema {
     /** A key that releases with a lower {@link #VERSION} than {@code version} may not know. */
     public record AddedKey(String name, int version, Predicate<ModelPolicy> presence) {}
 
-    public static final List<AddedKey> ADDED_KEYS =
-            List.of(new AddedKey("worker_selector", 2, model -> model.getWorkerSelectorCount() > 0));
+    public static final List<AddedKey> ADDED_KEYS = List.of(
+            new AddedKey("worker_selector", 2, model -> model.getWorkerSelectorCount() > 0),
+            new AddedKey("batching", 2, model -> model.getMaxBatchSize() > 0),
+            new AddedKey("threads", 2, model -> model.getThreads() > 0));
 
     private static final List<String> KEYS = List.of(
             "name",
@@ -56,9 +58,14 @@ public final class ModelSchema {
             "max_replicas",
             "max_request_size",
             "prefetch",
-            "worker_selector");
+            "worker_selector",
+            "batching",
+            "threads");
     /** The fallback is sent in a header. */
     private static final Pattern FALLBACK = Pattern.compile("[!-~]([ -~]{0,254}[!-~])?");
+
+    public static final int MAX_BATCH_SIZE = 1024;
+    public static final int MAX_THREADS = 256;
 
     private static final int MAX_DIGESTS = 256;
     private static final int MAX_COUNT = 1_000_000;
@@ -101,6 +108,7 @@ public final class ModelSchema {
             parseCanary(fields.getMapping("canary", List.of("digest", "percent")), model);
         }
         parseMemoryAndDeadline(fields, model);
+        parseExecutionShape(fields, model);
         parseQuota(fields.getMapping("quota", List.of("rate", "burst")), model);
         if (fields.hasKey("reserve")) {
             parseReserve(fields.getMapping("reserve", List.of("slots", "replicas")), model);
@@ -165,6 +173,20 @@ public final class ModelSchema {
         }
     }
 
+    /**
+     * Batching multiplies the throughput of small models. It is off by default, because a model whose rows depend on each
+     * other would give wrong answers; turn it on where {@code modelpool measure} advises it. See journal/batching.md.
+     */
+    private static void parseExecutionShape(Fields fields, ModelPolicy.Builder model) {
+        if (fields.hasKey("batching")) {
+            model.setMaxBatchSize((int) fields.getMapping("batching", List.of("max_batch_size"))
+                    .getWholeNumber("max_batch_size", 1, MAX_BATCH_SIZE));
+        }
+        if (fields.hasKey("threads")) {
+            model.setThreads((int) fields.getWholeNumber("threads", 1, MAX_THREADS));
+        }
+    }
+
     private static void parseQuota(Fields quota, ModelPolicy.Builder model) {
         model.setQuotaRate(quota.getNumber("rate", 0, MAX_RATE))
                 .setBurstDerived(!quota.hasKey("burst"))
@@ -174,9 +196,10 @@ public final class ModelSchema {
                                 : Math.max(10, model.getQuotaRate() / 4));
     }
 
-    /** A missing {@code replicas} gives one replica per slot, and a critical model's missing {@code slots} one slot per replica. */
+    /** Without {@code replicas}, or for a critical model without {@code slots}, each replica has {@code threads} slots. */
     private static void parseReserve(Fields reserve, ModelPolicy.Builder model) {
         boolean critical = model.getPriority() == Priority.CRITICAL;
+        int threadCount = Math.max(1, model.getThreads());
         if (reserve.hasKey("slots") || (critical && !reserve.hasKey("replicas"))) {
             model.setReserveSlots(reserve.getNumber("slots", 0, MAX_COUNT));
             if (critical && model.getReserveSlots() == 0) {
@@ -186,9 +209,13 @@ public final class ModelSchema {
         model.setReserveReplicas(
                 reserve.hasKey("replicas")
                         ? (int) reserve.getWholeNumber("replicas", critical ? 1 : 0, MAX_COUNT)
-                        : (int) Math.ceil(model.getReserveSlots()));
+                        : (int) Math.ceil(model.getReserveSlots() / threadCount));
         if (critical && !reserve.hasKey("slots")) {
-            model.setReserveSlots(model.getReserveReplicas());
+            if (model.getReserveReplicas() > MAX_COUNT / threadCount) {
+                throw reserve.createError(
+                        "replicas", "at most " + MAX_COUNT / threadCount + " with " + threadCount + " threads");
+            }
+            model.setReserveSlots(model.getReserveReplicas() * threadCount);
         }
     }
 
@@ -253,6 +280,12 @@ public final class ModelSchema {
         }
         if (model.getWorkerSelectorCount() > 0) {
             entry.put("worker_selector", new TreeMap<>(model.getWorkerSelectorMap()));
+        }
+        if (model.getMaxBatchSize() > 0) {
+            entry.put("batching", Map.of("max_batch_size", model.getMaxBatchSize()));
+        }
+        if (model.getThreads() > 0) {
+            entry.put("threads", model.getThreads());
         }
         return entry;
     }

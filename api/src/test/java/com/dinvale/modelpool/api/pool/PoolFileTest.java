@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
@@ -95,6 +96,27 @@ class PoolFileTest {
                 .hasMessageContaining("worker_selector has an entry that is 1.1; expected a string");
         assertThatThrownBy(() -> PoolFile.parseYaml(text.replace("'1.10'", "'a b'")))
                 .hasMessageContaining("worker_selector has the value 'a b' for the key 'example.com/Tier'");
+    }
+
+    @Test
+    void readsAndFormatsBatchingAndThreads() {
+        String text = "models: [{name: m, approved_digests: [], quota: {rate: 1}, batching: {max_batch_size: 32},"
+                + " threads: 4, priority: critical, deadline: 1s, reserve: {slots: 10}}]";
+        PoolFile pool = PoolFile.parseYaml(text);
+        assertThat(ExecutionShape.fromPolicy(pool.models().getFirst())).isEqualTo(new ExecutionShape(32, 4));
+        assertThat(pool.models().getFirst().getReserveReplicas()).isEqualTo(3);
+        assertThat(PoolFile.parseYaml(pool.formatYaml())).isEqualTo(pool);
+        assertThat(PoolFile.parseYaml(text.replace("slots: 10", "replicas: 2"))
+                        .models()
+                        .getFirst()
+                        .getReserveSlots())
+                .isEqualTo(8);
+        assertThatThrownBy(() -> PoolFile.parseYaml(text.replace("32", "0")))
+                .hasMessageContaining("models[m].batching.max_batch_size is 0; expected a whole number from 1 to 1024");
+        assertThatThrownBy(() -> PoolFile.parseYaml(text.replace("{max_batch_size: 32}", "true")))
+                .hasMessageContaining("batching is true; expected a mapping with the keys max_batch_size");
+        assertThatThrownBy(() -> PoolFile.parseYaml(text.replace("threads: 4", "threads: 1.5")))
+                .hasMessageContaining("models[m].threads is 1.5; expected a whole number from 1 to 256");
     }
 
     @Test
