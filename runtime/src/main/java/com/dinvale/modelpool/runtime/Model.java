@@ -15,6 +15,16 @@ interface Model {
      */
     void runInference(TensorBatch request, RequestControl control, OutputSink sink);
 
+    /**
+     * Gives each of {@code members} its outcome, in any order. Their inputs match the signature. An exception fails all
+     * of them.
+     */
+    default void runBatch(List<BatchMember> members, RequestControl control) {
+        for (int index = 0; index < members.size(); index++) {
+            members.get(index).runAlone(this, control);
+        }
+    }
+
     /** Returns inputs that match the signature. */
     List<Tensor> createWarmUpInputs();
 

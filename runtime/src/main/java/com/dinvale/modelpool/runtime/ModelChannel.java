@@ -2,6 +2,8 @@ package com.dinvale.modelpool.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import java.io.EOFException;
@@ -11,7 +13,9 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A model process's blocking end of one {@link ModelProtocol} connection, confined to one thread except for {@link #sendDetail}. */
@@ -23,7 +27,8 @@ final class ModelChannel implements AutoCloseable {
     private final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES).flip();
     private final ByteBuffer output = ByteBuffer.allocateDirect(BUFFER_BYTES);
 
-    private ByteBuffer reply = output;
+    /** The frames that {@link #sendReplies} sends. */
+    private final List<@Nullable ByteBuffer> replies = new ArrayList<>();
 
     /** Holds the frames that exceed the buffers, until the next read. */
     private @Nullable Arena largeFrames;
@@ -36,7 +41,7 @@ final class ModelChannel implements AutoCloseable {
 
     ModelChannel(long launchId, int threadIndex, int threadId) throws IOException {
         socket = SocketChannel.open(UnixDomainSocketAddress.of(ModelProtocol.SOCKET_NAME));
-        startFrame(ModelProtocol.HELLO, 16)
+        startFrame(0, ModelProtocol.HELLO, 16)
                 .putLong(launchId)
                 .putInt(threadIndex)
                 .putInt(threadId);
@@ -107,21 +112,44 @@ final class ModelChannel implements AutoCloseable {
         return ProcessMemory.allocateBuffer(largeFrames, byteCount).asByteBuffer();
     }
 
-    private ByteBuffer startFrame(byte kind, int bodyBytes) {
+    private ByteBuffer startFrame(int index, byte kind, int bodyBytes) {
         int frameBytes = ModelProtocol.REPLY_PREFIX_BYTES + bodyBytes;
-        reply = frameBytes <= BUFFER_BYTES
-                ? output.clear().order(ByteOrder.BIG_ENDIAN)
-                : allocateLargeFrame(frameBytes);
-        return reply.putInt(bodyBytes).put(kind).putLong(0).putLong(0);
+        ByteBuffer frame;
+        if (frameBytes <= output.remaining()) {
+            frame = output.slice(output.position(), frameBytes);
+            output.position(output.position() + frameBytes);
+        } else {
+            frame = allocateLargeFrame(frameBytes);
+        }
+        while (replies.size() <= index) {
+            replies.add(null);
+        }
+        replies.set(index, frame);
+        return frame.putInt(bodyBytes).put(kind).putLong(0).putLong(0);
     }
 
     /** Replaces the frame that {@link #sendReply} sends. */
     void setReply(byte kind, byte[] body) {
-        startFrame(kind, body.length).put(body);
+        setReply(0, kind, body);
     }
 
-    void setTextReply(byte kind, String text) {
-        setReply(kind, encodeText(text));
+    private void setReply(int index, byte kind, byte[] body) {
+        startFrame(index, kind, body.length).put(body);
+    }
+
+    /** Replaces the reply to request {@code index} of a batch, or with index 0 the reply to a load. */
+    void setErrorReply(int index, Throwable error) {
+        byte[] message = encodeText(String.valueOf(error.getMessage()));
+        switch (error) {
+            case OutputsTooLargeException _ -> setReply(index, ModelProtocol.OUTPUTS_TOO_LARGE, message);
+            case InvalidInputException _ -> setReply(index, ModelProtocol.INVALID_INPUT, message);
+            case UnpackedArchive.DiskFullException e ->
+                startFrame(index, ModelProtocol.DISK_FULL, Long.BYTES).putLong(e.neededBytes);
+            case UnpackedArchive.FilesEvictedException _ -> startFrame(index, ModelProtocol.FILES_EVICTED, 0);
+            case OutOfMemoryError _ -> startFrame(index, ModelProtocol.OUT_OF_MEMORY, 0);
+            case OperationFailedException _ -> setReply(index, ModelProtocol.FAILED, message);
+            default -> setReply(index, ModelProtocol.FAILED, encodeText(error.toString()));
+        }
     }
 
     private static byte[] encodeText(String text) {
@@ -136,26 +164,39 @@ final class ModelChannel implements AutoCloseable {
                 .put(ModelProtocol.REPLY_PREFIX_BYTES, body));
     }
 
-    void setResultReply(List<Tensor> outputs, byte[] parameterRecords) {
+    void setResultReply(int index, List<Tensor> outputs, byte[] parameterRecords) {
         int bodyBytes = TensorBatch.getEncodedSize(outputs) + parameterRecords.length;
         if (bodyBytes > ModelProtocol.MAX_BODY_BYTES) {
             throw new OutputsTooLargeException("the outputs for these inputs have " + bodyBytes
                     + " bytes; the limit is " + ModelProtocol.MAX_BODY_BYTES);
         }
-        TensorBatch.encodeTensors(outputs, startFrame(ModelProtocol.RESULT, bodyBytes));
-        reply.put(parameterRecords);
+        ByteBuffer frame = startFrame(index, ModelProtocol.RESULT, bodyBytes);
+        TensorBatch.encodeTensors(outputs, frame);
+        frame.put(parameterRecords);
     }
 
     void sendReply() throws IOException {
-        sendReply(0, 0);
+        sendReplies(0, 0);
     }
 
-    void sendReply(long cpuNanos, long blockedNanos) throws IOException {
-        reply.order(ByteOrder.BIG_ENDIAN)
-                .putLong(ModelProtocol.PREFIX_BYTES, cpuNanos)
-                .putLong(ModelProtocol.PREFIX_BYTES + Long.BYTES, blockedNanos)
-                .flip();
-        writeFrame(reply);
+    /** Sends the replies to a batch, which has had these times. */
+    synchronized void sendReplies(long cpuNanos, long blockedNanos) throws IOException {
+        ByteBuffer[] frames = new ByteBuffer[replies.size()];
+        for (int index = 0; index < frames.length; index++) {
+            frames[index] = Objects.requireNonNull(replies.get(index), "a request has no outcome")
+                    .order(ByteOrder.BIG_ENDIAN)
+                    .putLong(ModelProtocol.PREFIX_BYTES, cpuNanos)
+                    .putLong(ModelProtocol.PREFIX_BYTES + Long.BYTES, blockedNanos)
+                    .flip();
+        }
+        replies.clear();
+        output.clear();
+        if (frames.length == 1) {
+            writeFrame(frames[0]);
+        }
+        while (frames[frames.length - 1].hasRemaining()) {
+            socket.write(frames);
+        }
     }
 
     private synchronized void writeFrame(ByteBuffer frame) throws IOException {

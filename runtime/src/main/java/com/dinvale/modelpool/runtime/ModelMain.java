@@ -12,27 +12,21 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** A model process: one replica, with a thread for each slot of its worker. It exits when its control connection closes. */
 public final class ModelMain {
     private static final long REPEATED_WARM_UP_LIMIT_NANOS = 250_000_000;
-    private static final int MAX_RUN_COUNT = 3;
 
     private final ModelRuntime runtime;
     private final long launchId;
     private final Map<Integer, RequestControl> controlsByThreadId = new ConcurrentHashMap<>();
-    private volatile @Nullable Model model;
-    private volatile @Nullable UnpackedArchive archive;
+    private volatile @Nullable BatchRunner runner;
     private int threadCount;
 
     private ModelMain(ModelRuntime runtime, long launchId) {
@@ -98,7 +92,7 @@ public final class ModelMain {
         try {
             channel.setReply(ModelProtocol.LOADED, loadModel(body));
         } catch (IOException | RuntimeException | LinkageError | OutOfMemoryError e) {
-            setErrorReply(channel, e);
+            channel.setErrorReply(0, e);
         }
         channel.sendReply();
     }
@@ -111,104 +105,13 @@ public final class ModelMain {
             controlsByThreadId.put(threadId, control);
             try (ModelChannel channel = new ModelChannel(launchId, threadIndex, threadId);
                     RequestMeter meter = new RequestMeter(threadId)) {
-                for (long number = 1; ; number++) {
-                    serveRequest(channel, control, meter, number);
-                }
+                new RequestLoop(channel, control, meter, () -> Objects.requireNonNull(runner)).serveBatches();
             }
         } catch (IOException expected) {
             // The worker has closed the connection.
         } catch (RuntimeException | Error e) {
             e.printStackTrace();
             ReplicaExit.exitProcess(1, "");
-        }
-    }
-
-    private void serveRequest(ModelChannel channel, RequestControl control, RequestMeter meter, long number)
-            throws IOException {
-        try {
-            ByteBuffer batch = channel.readFrame().body();
-            meter.startRequest(Objects.requireNonNull(model, "model").getSuspension());
-            runRequest(Objects.requireNonNull(model, "model"), batch, control, number, channel::setResultReply);
-        } catch (RuntimeException | LinkageError | OutOfMemoryError e) {
-            setErrorReply(channel, e);
-        }
-        meter.finishRequest(control, number);
-        channel.sendReply(meter.getCpuNanos(), meter.getBlockedNanos());
-    }
-
-    private static void setErrorReply(ModelChannel channel, Throwable error) {
-        switch (error) {
-            case OutputsTooLargeException e ->
-                channel.setTextReply(ModelProtocol.OUTPUTS_TOO_LARGE, String.valueOf(e.getMessage()));
-            case InvalidInputException e ->
-                channel.setTextReply(ModelProtocol.INVALID_INPUT, String.valueOf(e.getMessage()));
-            case UnpackedArchive.DiskFullException e ->
-                channel.setReply(
-                        ModelProtocol.DISK_FULL,
-                        ByteBuffer.allocate(Long.BYTES).putLong(e.neededBytes).array());
-            case UnpackedArchive.FilesEvictedException e -> channel.setTextReply(ModelProtocol.FILES_EVICTED, "");
-            case OutOfMemoryError e -> channel.setTextReply(ModelProtocol.OUT_OF_MEMORY, "");
-            case OperationFailedException e ->
-                channel.setTextReply(ModelProtocol.FAILED, String.valueOf(e.getMessage()));
-            default -> channel.setTextReply(ModelProtocol.FAILED, error.toString());
-        }
-    }
-
-    private void runRequest(
-            Model loaded, ByteBuffer batch, RequestControl control, long number, Model.OutputSink sink) {
-        control.beginRequest(number, loaded.getSuspension() != ModelProtocol.Suspension.SIGNAL);
-        List<Long> checksums = new ArrayList<>(0);
-        Model.OutputSink repetitionSink = (outputs, parameterRecords) -> {
-            checksums.add(computeChecksum(outputs));
-            sink.writeOutputs(outputs, parameterRecords);
-        };
-        for (int runCount = 0; runCount < MAX_RUN_COUNT; runCount++) {
-            long evictionCount = getEvictionCount();
-            runInference(loaded, batch.duplicate(), control, runCount == 0 ? sink : repetitionSink);
-            // A page that was read from the disk during the run may have been evicted again before its check.
-            if (getEvictionCount() == evictionCount) {
-                return;
-            }
-            control.throwIfCancelled();
-        }
-        // While a backup reads evicted files, every run is suspect. A transient fault does not repeat its result.
-        if (Collections.frequency(checksums, checksums.getLast()) == 1) {
-            throw new OperationFailedException("the model's files were evicted from memory during each of "
-                    + MAX_RUN_COUNT + " runs, whose results differ; raise its memory and the worker's RLIMIT_MEMLOCK");
-        }
-    }
-
-    private static long computeChecksum(List<Tensor> tensors) {
-        CRC32 checksum = new CRC32();
-        for (Tensor tensor : tensors) {
-            checksum.update((tensor.getName() + Arrays.toString(tensor.getShape())).getBytes(UTF_8));
-            checksum.update(tensor.getData().duplicate());
-        }
-        return checksum.getValue();
-    }
-
-    private long getEvictionCount() {
-        UnpackedArchive files = archive;
-        return files == null ? 0 : files.getEvictionCount();
-    }
-
-    private void runInference(Model loaded, ByteBuffer batch, RequestControl control, Model.OutputSink sink) {
-        try {
-            loaded.runInference(
-                    loaded.getSignature().decodeRequest(batch, runtime == ModelRuntime.PROCESS), control, sink);
-        } finally {
-            // A cancelled request has no result, and its thread may be too starved to hold a lock.
-            if (!control.isCancelled()) {
-                exitIfArchiveChanged();
-            }
-        }
-    }
-
-    private void exitIfArchiveChanged() {
-        UnpackedArchive files = archive;
-        String change = files == null ? null : files.findChange();
-        if (change != null) {
-            ReplicaExit.exitProcess(ModelProtocol.ARTIFACT_CHANGED_STATUS, change);
         }
     }
 
@@ -228,18 +131,19 @@ public final class ModelMain {
         long parsedFileBytes = runtime == ModelRuntime.ONNX ? Files.size(load.artifact()) : 0;
         ProcessMemory.recordBase();
         ProcessMemory.setBudgetBytes(Math.min(loadLimitBytes, budgetBytes + parsedFileBytes));
-        archive = runtime.unpackArchive(load);
+        UnpackedArchive archive = runtime.unpackArchive(load);
         Model loaded = runtime.loadModel(load, archive);
-        long warmUpNanos = warmUp(loaded);
+        BatchRunner batchRunner = new BatchRunner(loaded, archive, runtime);
+        long warmUpNanos = warmUp(loaded, batchRunner);
         if (warmUpNanos < REPEATED_WARM_UP_LIMIT_NANOS) {
             // The first run includes class loading and lazy initialization, so only the second shows the service time.
-            warmUpNanos = Math.min(warmUpNanos, warmUp(loaded));
+            warmUpNanos = Math.min(warmUpNanos, warmUp(loaded, batchRunner));
         }
         if (archive != null) {
             archive.finishLoad();
-            exitIfArchiveChanged();
+            batchRunner.exitIfArchiveChanged();
         }
-        if (getEvictionCount() > 0) {
+        if (batchRunner.getEvictionCount() > 0) {
             throw new UnpackedArchive.FilesEvictedException();
         }
         ProcessMemory.setBudgetBytes(budgetBytes);
@@ -247,7 +151,7 @@ public final class ModelMain {
             throw new OutOfMemoryError();
         }
         loaded.finishLoad();
-        model = loaded;
+        runner = batchRunner;
         ByteArrayOutputStream reply = new ByteArrayOutputStream();
         DataOutputStream output = new DataOutputStream(reply);
         output.writeLong(warmUpNanos);
@@ -259,15 +163,21 @@ public final class ModelMain {
     }
 
     /** Runs a request through the same code as a request thread does, and returns its duration. */
-    private long warmUp(Model loaded) throws IOException {
-        ByteBuffer batch = encodeTensors(loaded.createWarmUpInputs());
+    private static long warmUp(Model loaded, BatchRunner batchRunner) throws IOException {
+        BatchMember member =
+                new BatchMember(encodeTensors(loaded.createWarmUpInputs()), (outputs, _) -> encodeTensors(outputs));
         RequestControl control = new RequestControl(ThreadIds.getCurrent());
         long startNanos = System.nanoTime();
-        try {
-            runRequest(loaded, batch, control, 1, (outputs, _) -> encodeTensors(outputs));
-        } catch (InvalidInputException | OperationFailedException e) {
+        control.beginRequest(1, 1, loaded.getSuspension() != ModelProtocol.Suspension.SIGNAL);
+        batchRunner.runBatch(List.of(member), control);
+        Throwable error = member.getError();
+        if (error instanceof InvalidInputException || error instanceof OperationFailedException) {
             // A signature does not say which values or sizes are valid, so a sound model may reject these inputs.
-            System.err.println("the model rejects its warm-up inputs: " + e.getMessage());
+            System.err.println("the model rejects its warm-up inputs: " + error.getMessage());
+        } else if (error instanceof Error fatal) {
+            throw fatal;
+        } else if (error != null) {
+            throw (RuntimeException) error;
         }
         return System.nanoTime() - startNanos;
     }

@@ -5,7 +5,7 @@ package com.dinvale.modelpool.runtime;
  * request thread to the worker's Unix socket, so that a request goes straight to the thread that runs it.
  *
  * <p>A frame is a 4-byte big-endian body length, a kind byte and the body. In a frame from the process, the body follows
- * the 8-byte CPU time and the 8-byte blocked time of the request that it answers, or zeros.
+ * the 8-byte CPU time and the 8-byte blocked time of the batch that it answers, or zeros.
  * Numbers are big-endian, and text is UTF-8.
  */
 public final class ModelProtocol {
@@ -55,7 +55,11 @@ public final class ModelProtocol {
     /** To the process: any number of request ids. From the process: the 8-byte CPU time of each so far. */
     public static final byte PROBE = 3;
 
-    /** To the process on a request thread's connection: a tensor batch. */
+    /**
+     * To the process on a request thread's connection: a batch of requests. The body has the 4-byte number of its slots,
+     * the 4-byte number of its requests, the 4-byte size of each, and then the tensor batch of each. The process answers
+     * with one frame for each request, in their order, or with one {@link #BATCH_TOO_LARGE}.
+     */
     public static final byte REQUEST = 4;
 
     /** From the process: a tensor batch. */
@@ -93,6 +97,9 @@ public final class ModelProtocol {
 
     /** From the process, unasked: text for the message of the replica's failure, if one follows. */
     public static final byte DETAIL = 16;
+
+    /** From the process: it lacks the memory for the frame of a batch. */
+    public static final byte BATCH_TOO_LARGE = 17;
 
     /** How a request is kept from using a slot that it has lost. */
     public enum Suspension {

@@ -6,13 +6,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one thread's current request, which the control thread changes. A control frame travels on another
+ * The state of one thread's current batch of requests, which the control thread changes. A control frame travels on another
  * connection than its request, so it may arrive before the request has begun or after it has ended. Thread-safe.
  */
 final class RequestControl {
     private final Thread thread = Thread.currentThread();
     private final int threadId;
     private long sequence;
+    private int slotCount;
     private volatile boolean cancelled;
     private @Nullable Runnable cancelHandler;
     private @Nullable Consumer<Boolean> suspensionHandler;
@@ -41,7 +42,8 @@ final class RequestControl {
     }
 
     /** {@code usesTimer}: the request's cost is the time on its timer, and not its CPU time. */
-    synchronized void beginRequest(long number, boolean usesTimer) {
+    synchronized void beginRequest(long number, int heldSlotCount, boolean usesTimer) {
+        slotCount = heldSlotCount;
         selectRequest(number);
         begun = true;
         timed = usesTimer;
@@ -105,6 +107,11 @@ final class RequestControl {
         if (handler != null) {
             handler.accept(suspended);
         }
+    }
+
+    /** Returns how many slots the batch holds. The worker binds the thread to the CPUs of all of them. */
+    synchronized int getSlotCount() {
+        return slotCount;
     }
 
     int getThreadId() {

@@ -95,15 +95,16 @@ final class SyntheticModel implements Model {
     /** Hashing the input is part of the compute time. */
     @Override
     public void runInference(TensorBatch request, RequestControl control, OutputSink sink) {
+        long endNanos = control.getCostNanos() + header.computeNanos();
         sink.writeOutputs(computeOutputs(request.tensors()), ParameterRecords.NONE);
         if (!header.burn()) {
-            control.waitForTimer(header.computeNanos());
+            control.waitForTimer(endNanos);
             return;
         }
         // Reading the CPU clock is a system call, so the spin itself uses the monotonic clock.
-        for (long remainingNanos = header.computeNanos() - control.getCostNanos();
+        for (long remainingNanos = endNanos - control.getCostNanos();
                 remainingNanos > 0;
-                remainingNanos = header.computeNanos() - control.getCostNanos()) {
+                remainingNanos = endNanos - control.getCostNanos()) {
             spinUntil(System.nanoTime() + remainingNanos, control);
         }
     }

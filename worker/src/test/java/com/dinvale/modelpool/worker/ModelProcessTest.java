@@ -12,8 +12,10 @@ import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.runtime.ProcessTree;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -27,6 +29,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +99,28 @@ class ModelProcessTest {
             assertThat(output.getName()).isEqualTo("output");
             assertThat(UTF_8.decode(output.getData().position(4)).toString())
                     .isEqualTo(HexFormat.of().formatHex(expected.digest(input)));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 10", "300, 10", "3, 300000"})
+    void eachRequestOfABatchHasItsOwnOutcome(int requestCount, int inputBytes) throws IOException {
+        worker.loadModel(worker.createModel("model", HEADER));
+        List<Tensor> inputs = IntStream.range(0, requestCount)
+                .mapToObj(index -> Tensor.createBytes(index == 1 ? "other" : "input", new byte[inputBytes + index]))
+                .toList();
+
+        List<RequestOutcome<ByteBuf>> outcomes = worker.runBatch(inputs);
+
+        assertThat(outcomes).hasSize(requestCount);
+        assertThat(outcomes.get(1).status()).isEqualTo(Completed.Status.INVALID_INPUT);
+        for (int index = 0; index < requestCount; index += index == 0 ? 2 : 1) {
+            MessageDigest expected = Digests.createSha256();
+            expected.update(HEADER.getBytes(UTF_8));
+            ByteBuf output = outcomes.get(index).output();
+            assertThat(output.toString(UTF_8))
+                    .endsWith(HexFormat.of().formatHex(expected.digest(new byte[inputBytes + index])));
+            output.release();
         }
     }
 

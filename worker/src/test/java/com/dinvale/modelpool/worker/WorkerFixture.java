@@ -24,10 +24,12 @@ import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
+import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.worker.process.ArtifactImage;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
 import com.dinvale.modelpool.worker.process.ModelCommand;
+import com.dinvale.modelpool.worker.process.ModelProcess;
 import com.dinvale.modelpool.worker.process.ModelProcesses;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -37,6 +39,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +71,7 @@ final class WorkerFixture implements AutoCloseable {
     private final Map<Long, CompletableFuture<Reply>> replies = new HashMap<>();
     private final Policy.Builder policy = Policy.newBuilder();
     private long sequence;
+    private ModelProcess lastProcess;
 
     WorkerFixture(Path directory, int slotCount) {
         this(directory, slotCount, CpuIsolation.Mode.NICE, List.of(), null);
@@ -108,8 +112,10 @@ final class WorkerFixture implements AutoCloseable {
                 "worker",
                 spec,
                 loop,
-                (model, artifact, replicaClass, events) ->
-                        processes.createProcess(model, events, createImage(artifact)),
+                (model, artifact, replicaClass, events) -> {
+                    lastProcess = processes.createProcess(model, events, createImage(artifact));
+                    return lastProcess;
+                },
                 GatewaySession.PAYLOADS,
                 leader));
         session = loop.callAndWait(() -> core.getEndpoint().openSession(this::onMessage));
@@ -269,9 +275,7 @@ final class WorkerFixture implements AutoCloseable {
 
     /** {@code trailer} has the names of the requested outputs, and parameter records. */
     CompletableFuture<Reply> sendRequest(String name, Duration timeout, byte[] trailer, Tensor... inputs) {
-        ByteBuffer batch = ByteBuffer.allocateDirect(TensorBatch.getEncodedSize(List.of(inputs)) + trailer.length);
-        TensorBatch.encodeTensors(List.of(inputs), batch);
-        lastInput = Unpooled.wrappedBuffer(batch.put(trailer).flip());
+        lastInput = encodeInputs(trailer, inputs);
         return sendMessage(
                 id -> GatewayMessage.newBuilder()
                         .setDispatch(Dispatch.newBuilder()
@@ -281,6 +285,24 @@ final class WorkerFixture implements AutoCloseable {
                                 .setStopNanos(loop.getNanos() + timeout.toNanos())
                                 .setDeadlineNanos(loop.getNanos() + TIMEOUT.toNanos())),
                 lastInput);
+    }
+
+    private static ByteBuf encodeInputs(byte[] trailer, Tensor... inputs) {
+        ByteBuffer batch = ByteBuffer.allocateDirect(TensorBatch.getEncodedSize(List.of(inputs)) + trailer.length);
+        TensorBatch.encodeTensors(List.of(inputs), batch);
+        return Unpooled.wrappedBuffer(batch.put(trailer).flip());
+    }
+
+    /** Passes a batch straight to the process of the last load, with one request for each of {@code inputs}. */
+    List<RequestOutcome<ByteBuf>> runBatch(List<Tensor> inputs) {
+        CompletableFuture<List<RequestOutcome<ByteBuf>>> completed = new CompletableFuture<>();
+        loop.execute(() -> lastProcess.execute(
+                BitSet.valueOf(new long[] {1}),
+                inputs.stream()
+                        .map(input -> encodeInputs(ParameterRecords.NONE, input))
+                        .toList(),
+                (outcomes, _) -> completed.complete(outcomes)));
+        return completed.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
     }
 
     long getLastMessageId() {

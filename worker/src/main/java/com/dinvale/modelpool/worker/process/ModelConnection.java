@@ -21,7 +21,10 @@ final class ModelConnection extends ByteToMessageDecoder {
     /** A larger body is collected in parts, because one buffer would be copied whenever it grows. */
     private static final int MAX_CONTIGUOUS_BYTES = 256 << 10;
 
-    /** What the model process has measured of the request that a frame answers. */
+    /** Copying this much costs less than a buffer of its own in a write. */
+    private static final int MAX_COPIED_BYTES = 16 << 10;
+
+    /** What the model process has measured of the batch that a frame answers. */
     record Cost(long cpuNanos, long blockedNanos) {}
 
     /** The process to which a connection belongs. */
@@ -55,6 +58,37 @@ final class ModelConnection extends ByteToMessageDecoder {
                         .writeByte(kind),
                 channel.voidPromise());
         channel.writeAndFlush(body, channel.voidPromise());
+    }
+
+    /** Sends a batch, without taking ownership of {@code inputs}. */
+    void writeBatch(int slotCount, List<RequestInput> inputs) {
+        int headerBytes = (2 + inputs.size()) * Integer.BYTES;
+        int bodyBytes = headerBytes;
+        int copiedBytes = 0;
+        for (int index = 0; index < inputs.size(); index++) {
+            int inputBytes = inputs.get(index).getContents().readableBytes();
+            bodyBytes = Math.addExact(bodyBytes, inputBytes);
+            copiedBytes += inputBytes;
+        }
+        boolean copies = copiedBytes <= MAX_COPIED_BYTES;
+        ByteBuf frame = channel.alloc()
+                .ioBuffer(ModelProtocol.PREFIX_BYTES + (copies ? bodyBytes : headerBytes))
+                .writeInt(bodyBytes)
+                .writeByte(ModelProtocol.REQUEST)
+                .writeInt(slotCount)
+                .writeInt(inputs.size());
+        for (int index = 0; index < inputs.size(); index++) {
+            frame.writeInt(inputs.get(index).getContents().readableBytes());
+        }
+        for (int index = 0; copies && index < inputs.size(); index++) {
+            ByteBuf contents = inputs.get(index).getContents();
+            frame.writeBytes(contents, contents.readerIndex(), contents.readableBytes());
+        }
+        channel.write(frame, channel.voidPromise());
+        for (int index = 0; !copies && index < inputs.size(); index++) {
+            channel.write(inputs.get(index).getContents().retainedDuplicate(), channel.voidPromise());
+        }
+        channel.flush();
     }
 
     /** Runs {@code action} once every frame has been delivered, which is after the connection has closed. */

@@ -18,9 +18,8 @@ final class RequestInput {
         byteCount = PayloadChecksums.countInputBytes(contents);
     }
 
-    /** The caller must release the result. */
-    ByteBuf retainContents() {
-        return Objects.requireNonNull(contents).retainedDuplicate();
+    ByteBuf getContents() {
+        return Objects.requireNonNull(contents);
     }
 
     InputChecksum getChecksum() {

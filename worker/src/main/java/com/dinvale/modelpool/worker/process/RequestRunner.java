@@ -81,32 +81,36 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
     @Override
     public Execution execute(BitSet slotIndexes, List<ByteBuf> inputs, Completion<ByteBuf> completion) {
-        if (inputs.size() != 1) {
-            throw new IllegalArgumentException("a batch has " + inputs.size() + " requests; the maximum is 1");
-        }
-        ByteBuf input = inputs.getFirst();
-        RequestInput heldInput = new RequestInput(input);
-        for (int index = 0; index < requests.size(); index++) {
-            Request other = requests.get(index);
-            if (other.isRepeatedBy(heldInput)) {
+        BatchOutcomes outcomes = new BatchOutcomes(inputs.size());
+        List<RequestInput> sentInputs = new ArrayList<>(inputs.size());
+        for (int index = 0; index < inputs.size(); index++) {
+            RequestInput input = new RequestInput(inputs.get(index));
+            if (repeatsUnstoppableInput(input)) {
                 input.release();
-                return new TimedExecution(
-                        context.loop(),
-                        slotIndexes,
-                        0,
-                        time -> completion.complete(
-                                List.of(
-                                        RequestOutcome.ofError(
-                                                Completed.Status.MODEL_FAILED,
-                                                "a request with the same inputs has exceeded the deadline and is still running")),
-                                time));
+                outcomes.rejectInput(
+                        index, "a request with the same inputs has exceeded the deadline and is still running");
+            } else {
+                sentInputs.add(input);
             }
         }
-        Request request = new Request(findIdleThread(slotIndexes), heldInput, completion);
+        if (sentInputs.isEmpty()) {
+            return new TimedExecution(
+                    context.loop(), slotIndexes, 0, time -> completion.complete(outcomes.takeOutcomes(), time));
+        }
+        Request request = new Request(findIdleThread(slotIndexes), sentInputs, outcomes, completion);
         requests.add(request);
         request.setRunning(slotIndexes);
         request.sendInput();
         return request;
+    }
+
+    private boolean repeatsUnstoppableInput(RequestInput input) {
+        for (int index = 0; index < requests.size(); index++) {
+            if (requests.get(index).isRepeatedBy(input)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Prefers the thread that last ran on these slots, which is bound to their CPUs already. */
@@ -124,11 +128,21 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     /** The receiver must retain {@code body} to use it after this call. */
     void onReply(ModelConnection connection, byte kind, ModelConnection.Cost cost, ByteBuf body) {
         Request request = findRequest(connection);
-        if (kind == ModelProtocol.OUT_OF_MEMORY && request.overlapsCancelled && !request.cancelled) {
+        request.lacksMemory |= kind == ModelProtocol.OUT_OF_MEMORY || kind == ModelProtocol.BATCH_TOO_LARGE;
+        if (kind == ModelProtocol.BATCH_TOO_LARGE) {
+            request.outcomes.failRemaining(memory.describeExcess("the request"));
+        } else {
+            request.outcomes.addOutcome(createOutcome(kind, body));
+        }
+        if (!request.outcomes.isComplete()) {
+            return;
+        }
+        if (request.lacksMemory && request.overlapsCancelled && !request.cancelled) {
+            request.outcomes.discardReplies();
             request.awaitedRequests =
                     requests.stream().filter(other -> other.cancelled).toList();
         } else {
-            finishRequest(request, kind, cost, body);
+            finishRequest(request, cost);
         }
         repeatWaitingRequests();
     }
@@ -145,25 +159,26 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         }
     }
 
-    private void finishRequest(Request request, byte kind, ModelConnection.Cost cost, ByteBuf body) {
+    private void finishRequest(Request request, ModelConnection.Cost cost) {
         requests.remove(request);
-        request.input.release();
+        request.releaseInputs();
         request.progressNanos = cost.cpuNanos() + (suspension == Suspension.SIGNAL ? 0 : cost.blockedNanos());
         if (request.thread.state == State.DETACHED) {
             // Without privileges its priority cannot be raised again.
+            request.outcomes.discardReplies();
             threads.remove(request.thread);
             request.thread.connection.close();
             detachOverdueRequests();
             applyStates();
             return;
         }
-        if (kind == ModelProtocol.RESULT) {
+        if (request.outcomes.getOutputBytes() > 0) {
             longestResultNanos = Math.max(longestResultNanos, request.progressNanos);
         }
         request.thread.state = State.IDLE;
-        ExecutionTime time = request.divideRunTime(cost, body.readableBytes());
+        ExecutionTime time = request.divideRunTime(cost);
         lastCpuWaitNanos = time.cpuWaitNanos();
-        request.completion.complete(List.of(createOutcome(kind, body)), time);
+        request.completion.complete(request.outcomes.takeOutcomes(), time);
         // After the completion, which often passes the slot to a suspended request of this process.
         applyStates();
     }
@@ -286,12 +301,18 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
     /** Returns the inputs of the requests that the process holds, cancelled ones included. */
     List<InputChecksum> listInputs() {
-        return requests.stream().map(request -> request.input.getChecksum()).toList();
+        return requests.stream()
+                .flatMap(request -> request.inputs.stream())
+                .map(RequestInput::getChecksum)
+                .toList();
     }
 
     /** The process is being killed. No completion runs afterwards. */
     void close() {
-        requests.forEach(request -> request.input.release());
+        for (Request request : requests) {
+            request.releaseInputs();
+            request.outcomes.discardReplies();
+        }
         requests.clear();
         threads.clear();
     }
@@ -314,9 +335,11 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         }
     }
 
+    /** A batch of requests, which one thread runs. */
     private final class Request implements Execution {
         final RequestThread thread;
-        final RequestInput input;
+        final List<RequestInput> inputs;
+        final BatchOutcomes outcomes;
         final Completion<ByteBuf> completion;
         /** Whether it holds a slot, or is detached and has an idle one. */
         boolean running;
@@ -325,6 +348,8 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
         /** Whether the process has held a cancelled request since this one was last sent. */
         boolean overlapsCancelled;
+
+        boolean lacksMemory;
 
         /** Null unless this request has run out of memory, and waits for these cancelled ones to end. */
         @Nullable
@@ -337,20 +362,32 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         /** Null until the request is overdue. */
         ProgressClock.@Nullable Timeout timeout;
 
-        Request(RequestThread thread, RequestInput input, Completion<ByteBuf> completion) {
+        Request(
+                RequestThread thread,
+                List<RequestInput> inputs,
+                BatchOutcomes outcomes,
+                Completion<ByteBuf> completion) {
             this.thread = thread;
-            this.input = input;
+            this.inputs = inputs;
+            this.outcomes = outcomes;
             this.completion = completion;
         }
 
         void sendInput() {
             awaitedRequests = null;
+            lacksMemory = false;
             overlapsCancelled = false;
             for (int index = 0; index < requests.size(); index++) {
                 overlapsCancelled |= requests.get(index).cancelled;
             }
             thread.requestNumber++;
-            thread.connection.writeFrame(ModelProtocol.REQUEST, input.retainContents());
+            thread.connection.writeBatch(thread.slotIndexes.cardinality(), inputs);
+        }
+
+        void releaseInputs() {
+            for (int index = 0; index < inputs.size(); index++) {
+                inputs.get(index).release();
+            }
         }
 
         boolean isOverdue() {
@@ -365,9 +402,12 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             return thread.state != State.DETACHED;
         }
 
-        /** Retries of a request that cannot be stopped must not take one thread after another. */
+        /** Retries of a request that cannot be stopped must not take one thread after another. Of several, none is blamed. */
         boolean isRepeatedBy(RequestInput other) {
-            return !isAttached() && getRunNanos() > deadlineNanos && input.hasContentsOf(other);
+            return !isAttached()
+                    && getRunNanos() > deadlineNanos
+                    && inputs.size() == 1
+                    && inputs.getFirst().hasContentsOf(other);
         }
 
         private long getRunNanos() {
@@ -375,14 +415,17 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         }
 
         /** Whatever the process and the hand-over do not account for, some thread on the request's path has waited. */
-        ExecutionTime divideRunTime(ModelConnection.Cost cost, int outputBytes) {
+        ExecutionTime divideRunTime(ModelConnection.Cost cost) {
+            long byteCount = outcomes.getOutputBytes();
+            for (int index = 0; index < inputs.size(); index++) {
+                byteCount += inputs.get(index).byteCount;
+            }
             long runNanos = getRunNanos();
             // A thread that a signal has stopped counts that time as blocked.
             long stoppedNanos = suspension == Suspension.SIGNAL ? context.loop().getNanos() - startNanos - runNanos : 0;
             long cpuNanos = Math.min(cost.cpuNanos(), runNanos);
             long blockedNanos = Math.min(
-                    Math.max(0, cost.blockedNanos() - stoppedNanos) + HAND_OVER_NANOS + input.byteCount + outputBytes,
-                    runNanos - cpuNanos);
+                    Math.max(0, cost.blockedNanos() - stoppedNanos) + HAND_OVER_NANOS + byteCount, runNanos - cpuNanos);
             return new ExecutionTime(cpuNanos, blockedNanos, runNanos - cpuNanos - blockedNanos);
         }
 
@@ -434,7 +477,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             }
             requests.forEach(request -> request.overlapsCancelled = true);
             sendControlFrame(ModelProtocol.CANCEL);
-            input.reduceToChecksum();
+            inputs.forEach(RequestInput::reduceToChecksum);
             context.loop().schedule(getCancelTimeoutNanos(), this::checkCancelled);
         }
 
@@ -442,7 +485,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             if (requests.contains(this)) {
                 onReply(
                         thread.connection,
-                        ModelProtocol.OUT_OF_MEMORY,
+                        ModelProtocol.BATCH_TOO_LARGE,
                         new ModelConnection.Cost(progressNanos, 0),
                         Unpooled.EMPTY_BUFFER);
             }
@@ -467,7 +510,9 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             context.isolation().setRank(thread.threadId, CpuRank.DETACHED);
             // The completion frees the slot, after which the scheduler names the idle ones.
             completion.complete(
-                    List.of(RequestOutcome.ofError(Completed.Status.MODEL_FAILED, "the request was cancelled")),
+                    Collections.nCopies(
+                            outcomes.getCount(),
+                            RequestOutcome.ofError(Completed.Status.MODEL_FAILED, "the request was cancelled")),
                     ExecutionTime.NONE);
             applyStates();
             applyIdleSlots();

@@ -1,0 +1,95 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** One request of a batch. Its outcome is that of the last call of {@link #writeOutputs} or {@link #setError}. */
+final class BatchMember implements Model.OutputSink {
+    private final ByteBuffer input;
+    private final Model.OutputSink sink;
+    private @Nullable TensorBatch request;
+    private @Nullable Throwable error;
+
+    /** Null during the first run. */
+    private @Nullable List<Long> checksums;
+
+    BatchMember(ByteBuffer input, Model.OutputSink sink) {
+        this.input = input;
+        this.sink = sink;
+    }
+
+    /** Precedes each run. Returns false, and sets the error, if the inputs do not match {@code signature}. */
+    boolean decodeRequest(Signature signature, boolean acceptsUndeclared) {
+        if (request != null && checksums == null) {
+            checksums = new ArrayList<>();
+        }
+        try {
+            request = signature.decodeRequest(input, acceptsUndeclared);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            error = e;
+        }
+        return error == null;
+    }
+
+    TensorBatch getRequest() {
+        return Objects.requireNonNull(request);
+    }
+
+    /** Runs this request by itself. Whatever the model throws becomes its error. */
+    void runAlone(Model model, RequestControl control) {
+        try {
+            control.throwIfCancelled();
+            model.runInference(getRequest(), control, this);
+        } catch (RuntimeException | LinkageError | OutOfMemoryError e) {
+            error = e;
+        }
+    }
+
+    /** Throws nothing: outputs that cannot be sent fail only this request. */
+    @Override
+    public void writeOutputs(List<Tensor> outputs, byte[] parameterRecords) {
+        try {
+            if (checksums != null) {
+                checksums.add(computeChecksum(outputs));
+            }
+            sink.writeOutputs(outputs, parameterRecords);
+            error = null;
+        } catch (RuntimeException | OutOfMemoryError e) {
+            error = e;
+        }
+    }
+
+    /** {@code next} is unchecked. */
+    void setError(Throwable next) {
+        error = next;
+    }
+
+    @Nullable
+    Throwable getError() {
+        return error;
+    }
+
+    /** Returns whether two of the runs after the first have had the outputs of the last. */
+    boolean hasRepeatedOutputs() {
+        return checksums != null && Collections.frequency(checksums, checksums.getLast()) > 1;
+    }
+
+    private static long computeChecksum(List<Tensor> tensors) {
+        CRC32 checksum = new CRC32();
+        for (Tensor tensor : tensors) {
+            checksum.update((tensor.getName() + Arrays.toString(tensor.getShape())).getBytes(UTF_8));
+            checksum.update(tensor.getData());
+        }
+        return checksum.getValue();
+    }
+}

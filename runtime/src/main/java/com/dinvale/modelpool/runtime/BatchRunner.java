@@ -1,0 +1,76 @@
+package com.dinvale.modelpool.runtime;
+
+import com.dinvale.modelpool.api.OperationFailedException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs batches on a loaded model, and withholds results that unverified bytes of its files may have caused. Thread-safe. */
+final class BatchRunner {
+    private static final int MAX_RUN_COUNT = 3;
+
+    private final Model model;
+    private final @Nullable UnpackedArchive archive;
+    private final boolean acceptsUndeclared;
+
+    BatchRunner(Model model, @Nullable UnpackedArchive archive, ModelRuntime runtime) {
+        this.model = model;
+        this.archive = archive;
+        acceptsUndeclared = runtime == ModelRuntime.PROCESS;
+    }
+
+    ModelProtocol.Suspension getSuspension() {
+        return model.getSuspension();
+    }
+
+    /** Gives each of {@code members} its outcome. {@code control} has begun the batch. */
+    void runBatch(List<BatchMember> members, RequestControl control) {
+        for (int runCount = 0; runCount < MAX_RUN_COUNT; runCount++) {
+            long evictionCount = getEvictionCount();
+            runOnce(members, control);
+            // A page that was read from the disk during the run may have been evicted again before its check.
+            if (getEvictionCount() == evictionCount) {
+                return;
+            }
+        }
+        // While a backup reads evicted files, every run is suspect. A transient fault does not repeat its result.
+        for (BatchMember member : members) {
+            if (member.getError() == null && !member.hasRepeatedOutputs()) {
+                member.setError(new OperationFailedException(
+                        "the model's files were evicted from memory during each of " + MAX_RUN_COUNT
+                                + " runs, whose results differ; raise its memory and the worker's RLIMIT_MEMLOCK"));
+            }
+        }
+    }
+
+    private void runOnce(List<BatchMember> members, RequestControl control) {
+        List<BatchMember> valid = new ArrayList<>(members.size());
+        for (int index = 0; index < members.size(); index++) {
+            if (members.get(index).decodeRequest(model.getSignature(), acceptsUndeclared)) {
+                valid.add(members.get(index));
+            }
+        }
+        try {
+            if (!valid.isEmpty()) {
+                model.runBatch(valid, control);
+            }
+        } catch (RuntimeException | LinkageError | OutOfMemoryError e) {
+            valid.forEach(member -> member.setError(e));
+        }
+        // A cancelled batch has no result, and its thread may be too starved to hold a lock.
+        if (!control.isCancelled()) {
+            exitIfArchiveChanged();
+        }
+    }
+
+    long getEvictionCount() {
+        return archive == null ? 0 : archive.getEvictionCount();
+    }
+
+    void exitIfArchiveChanged() {
+        String change = archive == null ? null : archive.findChange();
+        if (change != null) {
+            ReplicaExit.exitProcess(ModelProtocol.ARTIFACT_CHANGED_STATUS, change);
+        }
+    }
+}
