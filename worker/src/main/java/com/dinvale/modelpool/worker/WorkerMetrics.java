@@ -56,10 +56,11 @@ final class WorkerMetrics implements MeterBinder {
                 "preemptions",
                 "Times that a running request lost its slot",
                 core.getSlots()::getPreemptionCount);
+        addCounter(registry, "batches", "Batches that have started, of any size", core.getSlots()::getBatchCount);
         addCounter(
                 registry,
                 "service.seconds",
-                "Time that requests ran",
+                "Time that requests ran; a batch counts once",
                 () -> core.getEndpoint().getTotalServiceNanos() / 1e9);
         addCounter(
                 registry,

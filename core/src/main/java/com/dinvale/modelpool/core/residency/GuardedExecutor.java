@@ -43,8 +43,8 @@ final class GuardedExecutor<P> implements ReplicaExecutor<P> {
     }
 
     @Override
-    public boolean canJoin(P first, P other) {
-        return delegate.canJoin(first, other);
+    public boolean canJoin(P first, P other, int batchSize) {
+        return delegate.canJoin(first, other, batchSize);
     }
 
     @Override

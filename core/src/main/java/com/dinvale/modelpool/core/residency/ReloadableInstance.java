@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.residency;
 
+import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.proto.InputChecksum;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -45,6 +46,11 @@ final class ReloadableInstance<P> implements Instance<P> {
     /** Returns whether the model is critical, and its process has had a lower priority. */
     boolean isPromoted() {
         return model.getPriority() == Priority.CRITICAL && active.demoted;
+    }
+
+    /** Returns whether the process was started for another value of {@code threads} than the model has now. */
+    boolean hasOtherThreadCount() {
+        return active.threadCount != ExecutionShape.fromPolicy(model).threadCount();
     }
 
     boolean isReloading() {
@@ -115,8 +121,8 @@ final class ReloadableInstance<P> implements Instance<P> {
     }
 
     @Override
-    public boolean canJoin(P first, P other) {
-        return active.instance.canJoin(first, other);
+    public boolean canJoin(P first, P other, int batchSize) {
+        return active.instance.canJoin(first, other, batchSize);
     }
 
     @Override
@@ -153,6 +159,7 @@ final class ReloadableInstance<P> implements Instance<P> {
 
     private final class HostedProcess implements Events {
         final Instance<P> instance = factory.apply(model, this);
+        final int threadCount = ExecutionShape.fromPolicy(model).threadCount();
         boolean demoted = model.getPriority() != Priority.CRITICAL;
         int pendingCount;
 

@@ -302,7 +302,7 @@ final class Residency<P> {
             replica.started = true;
             replica.instance.startProcess();
         }
-        if (!terminating && !host.canPromoteProcesses()) {
+        if (!terminating) {
             for (Replica replica : replicas.values()) {
                 if (replica.needsReload() && reserveProcess(replica)) {
                     replica.instance.startReload();
@@ -323,9 +323,13 @@ final class Residency<P> {
                 spec, () -> replicas.values().stream().filter(filter).map(replica -> replica.artifact));
     }
 
+    private boolean hasRoomForProcess(Replica replica) {
+        return processCount < spec.getMaxModels() && reservedBytes + replica.memoryBytes <= spec.getMemoryBytes();
+    }
+
     /** Returns false if the worker's limits leave no room for a further process of {@code replica}. */
     private boolean reserveProcess(Replica replica) {
-        if (processCount >= spec.getMaxModels() || reservedBytes + replica.memoryBytes > spec.getMemoryBytes()) {
+        if (!hasRoomForProcess(replica)) {
             return false;
         }
         processCount++;
@@ -378,6 +382,7 @@ final class Residency<P> {
         ReplicaClass replicaClass;
         ReplicaState state = ReplicaState.FETCHING;
         ModelSignature signature = ModelSignature.getDefaultInstance();
+        int threadCount = 1;
         long loadNanos;
         long listedServiceNanos;
         long peakMemoryBytes;
@@ -419,13 +424,18 @@ final class Residency<P> {
                     0, () -> onFailed(ReplicaFailure.Kind.CRASHED, "the worker cannot run its requests: " + cause));
         }
 
+        private boolean isOutdated() {
+            return instance.hasOtherThreadCount() || (instance.isPromoted() && !host.canPromoteProcesses());
+        }
+
         boolean needsReload() {
-            return state == ReplicaState.READY && instance.isPromoted() && !instance.isReloading() && !reloadDelayed;
+            return state == ReplicaState.READY && isOutdated() && !instance.isReloading() && !reloadDelayed;
         }
 
         private void onReloadEnded() {
             releaseProcess();
-            if (instance.isPromoted()) {
+            threadCount = instance.getSlotsPerBatch();
+            if (isOutdated()) {
                 reloadDelayed = true;
                 scheduler.schedule(RELOAD_RETRY_NANOS, () -> {
                     reloadDelayed = false;
@@ -458,9 +468,14 @@ final class Residency<P> {
                     .setMemoryBytes(memoryBytes)
                     .setRuntime(runtime)
                     .setLoadNanos(loadNanos)
+                    .setThreads(threadCount == 1 ? 0 : threadCount)
                     .setServiceNanos(listedServiceNanos);
             if (forLeader) {
                 status.setPeakMemoryBytes(peakMemoryBytes == 0 ? 0 : Math.max(peakMemoryBytes, artifact.getSizeBytes()))
+                        .setReloadBlocked(instance.hasOtherThreadCount()
+                                && needsReload()
+                                && !hasRoomForProcess(this)
+                                && replicas.values().stream().noneMatch(other -> other.instance.isReloading()))
                         .setStarting(state == ReplicaState.FETCHING && !processRunning);
             }
             return (loadNanos > 0 ? status.setSignature(signature) : status).build();
@@ -468,6 +483,7 @@ final class Residency<P> {
 
         void startServing(long serviceNanos) {
             state = ReplicaState.READY;
+            threadCount = instance.getSlotsPerBatch();
             listedServiceNanos = serviceNanos;
             slots.startServing(slotReplica, serviceNanos);
         }

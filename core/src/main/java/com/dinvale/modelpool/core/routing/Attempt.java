@@ -109,6 +109,8 @@ final class Attempt<P> {
                 .setRuntime(replica.version.getRuntime())
                 .setMemoryBytes(replica.version.getMemoryBytes())
                 .setMode(mode)
+                .setUnbatched(call.unbatched)
+                .setCaller(call.getBatchingCaller(replica))
                 .setWaitingCount(call.queue.countCalls())
                 .setMaxWaitNanos(Math.min(target.maxWaitNanos(), lastStartNanos - sentNanos));
         id = session.sendDispatch(dispatch, inputs, lastStartNanos, deadlineNanos, this);
@@ -234,7 +236,10 @@ final class Attempt<P> {
             peers.recordReport(replica.workerId, Pace.STALLED, model.gateway.scheduler.getNanos());
         }
         stalled &= progress == null || !arePeersStalled();
-        if (progress != null && progress.getRunNanos() > (stalled ? 0 : peers.getLateNanos())) {
+        int batchSize = progress == null ? 1 : Math.max(1, progress.getBatchSize());
+        if (progress != null
+                && representsBatch(batchSize)
+                && progress.getRunNanos() > (stalled ? 0 : peers.getLateNanos())) {
             recordPace(stalled ? Pace.STALLED : peers.classifyPace(progress.getRunNanos(), progress.getCpuNanos()));
         }
         if (stalled) {
@@ -242,6 +247,7 @@ final class Attempt<P> {
                 model.recordStarvation(probedNanos);
                 markOverdue();
             } else {
+                call.unbatched |= batchSize > 1;
                 awaitCrashReport();
             }
             return;
@@ -249,9 +255,25 @@ final class Attempt<P> {
         setTimeout(
                 Math.max(Math.max(meanNanos / 2, model.getDetectionNanos()), THRESHOLDS.pollNanos()),
                 this::probeProgress);
-        if (computedNanos > 2 * peers.serviceTime.getUpperBoundNanos()) {
+        long overrunNanos = 2 * peers.serviceTime.getUpperBoundNanos();
+        // A large batch may take longer, but its requests need the other half of their time for running alone.
+        long batchOverrunNanos =
+                Math.min((long) (model.getBatchScale(batchSize) * (double) overrunNanos), (stopNanos - sentNanos) / 2);
+        if (computedNanos <= Math.max(overrunNanos, batchOverrunNanos)) {
+            return;
+        }
+        if (batchSize > 1) {
+            // One of the batch's requests is slow. The worker's reply makes each call dispatch again.
+            call.unbatched = true;
+            cancelAttempt();
+        } else {
             call.onAttemptOverrun(computedNanos);
         }
+    }
+
+    /** A batch is one observation of its replica's health, so on average one of its attempts reports it. */
+    private boolean representsBatch(int batchSize) {
+        return batchSize == 1 || Math.floorMod(Long.hashCode(id * 0x9e3779b97f4a7c15L), batchSize) == 0;
     }
 
     private boolean arePeersStalled() {
@@ -358,8 +380,10 @@ final class Attempt<P> {
     }
 
     private void onCompleted(Completed completed, P outputs, long nowNanos) {
-        setUnconfirmed(unconfirmed && completed.getCrashed());
-        long costNanos = completed.getServiceNanos() - completed.getCpuWaitNanos();
+        int batchSize = Math.max(1, completed.getBatchSize());
+        setUnconfirmed(unconfirmed && completed.getCrashed() && batchSize == 1);
+        long costNanos = (completed.getServiceNanos() - completed.getCpuWaitNanos()) / batchSize;
+        boolean sampled = representsBatch(batchSize);
         model.cpuWait.addSample((double) completed.getCpuWaitNanos());
         long transitNanos = Math.max(0, nowNanos - sentNanos - completed.getQueueNanos() - completed.getServiceNanos());
         // A worker cannot see how long a message has waited for its event loop. The limit keeps a slow network out.
@@ -367,14 +391,18 @@ final class Attempt<P> {
         recordPressure(
                 completed.getCpuPressure()
                         + (double) unseenWaitNanos / (double) model.getPolicy().getDeadlineNanos(),
-                costNanos,
+                costNanos * Math.max(1, model.getPolicy().getThreads()),
                 nowNanos);
         endAttempt(new SlotReport(false, completed.getBacklog(), completed.getFreeInNanos()), nowNanos);
         if (completed.getStatus() == Completed.Status.OK) {
             long serviceNanos = completed.getServiceNanos();
-            recordPace(replica.health.peers.classifyPace(
-                    serviceNanos + completed.getPreemptedNanos(), completed.getCpuNanos()));
-            reportExecution(serviceNanos, completed.getCpuNanos());
+            if (sampled) {
+                double scale = model.getBatchScale(batchSize);
+                long cpuNanos = (long) ((double) completed.getCpuNanos() / scale);
+                recordPace(replica.health.peers.classifyPace(
+                        (long) ((double) (serviceNanos + completed.getPreemptedNanos()) / scale), cpuNanos));
+                reportExecution((long) ((double) serviceNanos / scale), cpuNanos);
+            }
             // A worker stops an attempt at its deadline, so a longer time measures a stall of the worker.
             boolean measured = serviceNanos + completed.getPreemptedNanos() <= stopNanos - sentNanos;
             if (measured) {
@@ -382,6 +410,7 @@ final class Attempt<P> {
             }
             if (measured && (!unproven || route.replicas.isServing(replica))) {
                 model.serviceTime.addSample(Math.min(serviceNanos, sampleLimitNanos));
+                model.recordBatchSize(batchSize);
                 model.cost.addSample(Math.min(costNanos, sampleLimitNanos));
                 route.statistics.recordServiceTime(costNanos);
                 model.preemptedTime.addSample(completed.getPreemptedNanos());
@@ -397,7 +426,9 @@ final class Attempt<P> {
             call.onAttemptCompleted(this, completed, outputs);
             replica.health.recordSuccess();
         } else {
-            replica.health.recordFailure();
+            if (sampled) {
+                replica.health.recordFailure();
+            }
             call.onModelFailed(this, completed);
         }
         route.dispatchWaitingCalls();

@@ -13,6 +13,7 @@ import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
+import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.selection.ReplicaCriteria;
 import com.dinvale.modelpool.core.routing.selection.Target;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
@@ -56,6 +57,9 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     private @Nullable ReplicaVersion failingVersion;
 
     private boolean failedByCrash;
+    /** Whether further attempts run alone, because a batch with this call has crashed or overrun. */
+    boolean unbatched;
+
     private int modelFailureCount;
     private int crashCount;
 
@@ -271,7 +275,22 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         }
     }
 
+    /** Returns what the requests of a batch must have in common: a program never gets two callers' rows in one request. */
+    String getBatchingCaller(Replica replica) {
+        return switch (replica.version.getRuntime()) {
+            case "onnx", "synthetic" -> "";
+            default -> caller.getCallerName();
+        };
+    }
+
     void onModelFailed(Attempt<P> attempt, Completed completed) {
+        if (completed.getCrashed() && completed.getBatchSize() > 1) {
+            // Any request of the batch may be the cause, so only a failure alone counts against this one.
+            unbatched = true;
+            budgetExempt = true;
+            onAttemptFailed(attempt, Reason.MODEL_FAILED, describeFailure(attempt, completed));
+            return;
+        }
         modelFailureCount++;
         recordUnprovenFailure(!attempt.unproven);
         if (attempt.unproven && state != State.FINISHED) {
@@ -285,10 +304,11 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         if (completed.getCrashed() && ++crashCount == THRESHOLDS.maxModelFailures() && inputs != null) {
             route.quarantine.recordRepeatedCrash(inputBytes, this::getInputChecksum);
         }
-        onAttemptFailed(
-                attempt,
-                Reason.MODEL_FAILED,
-                "failed on " + attempt.replica.workerId + ": " + completed.getErrorMessage());
+        onAttemptFailed(attempt, Reason.MODEL_FAILED, describeFailure(attempt, completed));
+    }
+
+    private String describeFailure(Attempt<P> attempt, Completed completed) {
+        return "failed on " + attempt.replica.workerId + ": " + completed.getErrorMessage();
     }
 
     void onAttemptFailed(Attempt<P> attempt, Reason reason, String detail) {

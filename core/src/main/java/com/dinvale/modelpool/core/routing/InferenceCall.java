@@ -19,6 +19,11 @@ public interface InferenceCall<P> {
         return false;
     }
 
+    /** Returns the name of the sender's client key; empty without one. */
+    default String getCallerName() {
+        return "";
+    }
+
     long getArrivalNanos();
 
     /** Returns the caller's timeout, counted from arrival, or {@link Long#MAX_VALUE} if it set none. */

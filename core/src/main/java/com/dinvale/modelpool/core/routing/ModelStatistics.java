@@ -271,6 +271,7 @@ public final class ModelStatistics {
         }
         return taken.setModel(model.name)
                 .setWaitingCount(model.getWaitingCount())
+                .setBatchSize((float) model.getMeanBatchSize())
                 .setServiceNanos(model.cost.getMeanNanos());
     }
 

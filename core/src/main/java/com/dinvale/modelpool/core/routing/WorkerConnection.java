@@ -232,11 +232,7 @@ public final class WorkerConnection<P> {
                 continue;
             }
             if (status.getState() == ReplicaState.READY) {
-                replicas.add(takeReplica(
-                        obsolete,
-                        route,
-                        status,
-                        new Replica.Slots(status.getExclusiveSlots(), sharedCount, status.getReservedShare() > 0)));
+                replicas.add(takeReplica(obsolete, route, status, Replica.Slots.fromStatus(status, sharedCount)));
             } else if (status.getState() != ReplicaState.DRAINING) {
                 loadTrackers.addAll(route.listLoadTrackers(RolloutRecords.getVersion(status)));
             }

@@ -38,6 +38,23 @@ abstract class Attempt<P> {
         return dispatch.getMode() != DispatchMode.START_EXCLUSIVE;
     }
 
+    /** Returns whether the two dispatches allow one batch. Their inputs may still forbid it. */
+    boolean canShareBatch(Attempt<P> other) {
+        return !dispatch.getUnbatched()
+                && !other.dispatch.getUnbatched()
+                && dispatch.getCaller().equals(other.dispatch.getCaller());
+    }
+
+    /** Returns how long its batch may be expected to take. A gateway breaks up a slow batch after half of the attempt's time. */
+    long getBatchLimitNanos(long nowNanos) {
+        return Math.min(stopNanos - nowNanos, (stopNanos - arrivalNanos) / 2);
+    }
+
+    /** Returns the value of {@code batch_size} in a message, which omits a size of 1. */
+    int getReportedBatchSize() {
+        return batch == null || batch.attempts.size() == 1 ? 0 : batch.attempts.size();
+    }
+
     long getExpiryNanos() {
         return batch == null ? dispatch.getDeadlineNanos() : stopNanos;
     }

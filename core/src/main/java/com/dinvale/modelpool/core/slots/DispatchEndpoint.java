@@ -238,6 +238,7 @@ public final class DispatchEndpoint<P> {
                 reply.setProgress(Progress.newBuilder()
                         .setRunNanos(attempt.getRunNanos(scheduler.getNanos()))
                         .setCpuNanos(attempt.getProgressNanos())
+                        .setBatchSize(attempt.getReportedBatchSize())
                         .setWaiting(!attempt.isRunning()));
             }
             sendMessage(WorkerMessage.newBuilder().setProbeReply(reply), null);
@@ -347,13 +348,14 @@ public final class DispatchEndpoint<P> {
                 long preemptedNanos = ended.getSuspendedNanos();
                 long queueNanos = ended.startNanos - arrivalNanos + preemptedNanos;
                 getCounter(completionCounts, completed.getStatus()).incrementAndGet();
-                totalServiceNanos += serviceNanos;
+                totalServiceNanos += serviceNanos / ended.attempts.size();
                 totalQueueNanos += queueNanos;
                 sendMessage(
                         WorkerMessage.newBuilder()
                                 .setCompleted(completed
                                         .setAttemptId(dispatch.getAttemptId())
                                         .setServiceNanos(serviceNanos)
+                                        .setBatchSize(getReportedBatchSize())
                                         .setQueueNanos(queueNanos)
                                         .setPreemptedNanos(preemptedNanos)
                                         .setCpuPressure(cpuPressure.getPressure(replica.priority, scheduler.getNanos()))

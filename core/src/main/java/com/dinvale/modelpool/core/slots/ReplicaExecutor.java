@@ -24,8 +24,11 @@ public interface ReplicaExecutor<P> {
         return 1;
     }
 
-    /** Returns whether {@code other} may be in the batch that begins with {@code first}. Takes ownership of neither. */
-    default boolean canJoin(P first, P other) {
+    /**
+     * Returns whether {@code other} may be in the batch that begins with {@code first}, which then has {@code batchSize}
+     * requests. Takes ownership of neither.
+     */
+    default boolean canJoin(P first, P other, int batchSize) {
         return true;
     }
 

@@ -60,6 +60,10 @@ public final class SlotReplica<P> {
         return usage.getShare();
     }
 
+    double getMeanBatchSize() {
+        return meanBatchSize;
+    }
+
     /** Sets an estimate, which the first measurement replaces. */
     void setWarmUpNanos(long nanos) {
         serviceNanos = nanos;

@@ -36,6 +36,7 @@ public final class SlotScheduler<P> {
     private long chargedUntilNanos;
     private long queueBytes;
     private long preemptionCount;
+    private long batchCount;
 
     public SlotScheduler(Scheduler scheduler, int slotCount) {
         this.scheduler = scheduler;
@@ -59,6 +60,11 @@ public final class SlotScheduler<P> {
 
     public long getPreemptionCount() {
         return preemptionCount;
+    }
+
+    /** Returns how many batches have started, those of one attempt included. */
+    public long getBatchCount() {
+        return batchCount;
     }
 
     WaitEstimator<P> getEstimator() {
@@ -372,23 +378,28 @@ public final class SlotScheduler<P> {
     private List<Attempt<P>> dequeueBatch(SlotReplica<P> replica, Attempt<P> first, boolean sharedSlot) {
         dequeueAttempt(replica, first);
         int maxSize = replica.executor.getMaxBatchSize();
-        if (maxSize == 1) {
+        if (maxSize == 1 || replica.queue.isEmpty()) {
             return List.of(first);
         }
         long nowNanos = scheduler.getNanos();
-        long remainingNanos = first.stopNanos - nowNanos;
+        long remainingNanos = first.getBatchLimitNanos(nowNanos);
         List<Attempt<P>> attempts = new ArrayList<>(List.of(first));
-        for (Attempt<P> other : List.copyOf(replica.queue)) {
-            long joinedNanos = Math.min(remainingNanos, other.stopNanos - nowNanos);
+        // Rotating the queue keeps the order of the others, and costs less than removals from its middle.
+        for (int count = replica.queue.size(); count > 0; count--) {
+            Attempt<P> other = replica.queue.remove();
+            long joinedNanos = Math.min(remainingNanos, other.getBatchLimitNanos(nowNanos));
             if (attempts.size() < maxSize
+                    && first.canShareBatch(other)
                     && replica.estimateServiceNanos(attempts.size() + 1) <= joinedNanos
                     && (!sharedSlot || other.acceptsSharedSlot())
                     && !other.isExpired(nowNanos)
                     && !other.isOutputBackedUp()
-                    && replica.executor.canJoin(first.input, other.input)) {
-                dequeueAttempt(replica, other);
+                    && replica.executor.canJoin(first.input, other.input, attempts.size() + 1)) {
+                queueBytes -= other.inputBytes;
                 attempts.add(other);
                 remainingNanos = joinedNanos;
+            } else {
+                replica.queue.add(other);
             }
         }
         return attempts;
@@ -399,6 +410,7 @@ public final class SlotScheduler<P> {
         Batch<P> batch = new Batch<>(replica, attempts, slotIndexes, scheduler.getNanos(), this::finishBatch);
         occupySlots(batch, slotIndexes);
         replica.batches.add(batch);
+        batchCount++;
         attempts.forEach(attempt -> expiryTimer.scheduleBy(attempt.getExpiryNanos()));
     }
 

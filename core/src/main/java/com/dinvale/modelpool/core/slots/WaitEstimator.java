@@ -70,18 +70,29 @@ final class WaitEstimator<P> {
                         / Math.max(1, table.countUsableSlots(replica));
     }
 
-    /** Returns the attempts that keep the replica from its usable slots or wait ahead of its next attempt. */
+    /**
+     * Returns the attempts that keep the replica from its usable slots or wait ahead of its next attempt. Other replicas'
+     * work counts as the attempts that this replica would run in its stead.
+     */
     int countBacklog(SlotReplica<P> replica) {
-        int backlog = replica.countWaiting();
+        int backlog = replica.queue.size();
+        for (int index = 0; index < replica.batches.size(); index++) {
+            backlog += replica.batches.get(index).attempts.size();
+        }
+        double foreignSlots = 0;
         List<Slot<P>> slots = table.getSlots();
         for (int index = 0; index < slots.size(); index++) {
             Slot<P> slot = slots.get(index);
-            backlog += slot.isUsableBy(replica, true) && !order.isAvailable(slot, replica) ? 1 : 0;
+            boolean foreign = slot.occupant != null && slot.occupant.replica != replica;
+            foreignSlots += foreign && slot.isUsableBy(replica, true) && !order.isAvailable(slot, replica) ? 1 : 0;
         }
         for (int index = 0; index < replicas.size(); index++) {
-            backlog += countPreceding(replicas.get(index), replica);
+            SlotReplica<P> other = replicas.get(index);
+            foreignSlots +=
+                    countPreceding(other, replica) * other.executor.getSlotsPerBatch() / other.getMeanBatchSize();
         }
-        return backlog;
+        return backlog
+                + (int) Math.round(foreignSlots * replica.getMeanBatchSize() / replica.executor.getSlotsPerBatch());
     }
 
     /** Returns how many waiting attempts of {@code other} get a shared slot before the next one of {@code replica}. */

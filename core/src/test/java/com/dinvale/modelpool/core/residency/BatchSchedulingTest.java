@@ -67,7 +67,7 @@ class BatchSchedulingTest {
         loadModel(worker, "model", 0, 0, 10).maxBatchSize = 8;
         worker.sendDispatch("model");
 
-        long urgent = worker.sendDispatch("model", DispatchMode.QUEUE, 35 * MILLI, 35 * MILLI);
+        long urgent = worker.sendDispatch("model", DispatchMode.QUEUE, 45 * MILLI, 45 * MILLI);
         List<Long> others = sendDispatches(worker, "model", 4);
         worker.clock.advanceBy(40 * MILLI);
 
@@ -82,7 +82,7 @@ class BatchSchedulingTest {
         process.maxBatchSize = 4;
         worker.sendDispatch("model");
         List<Long> ids = sendDispatches(worker, "model", 3);
-        long expiring = worker.sendDispatch("model", DispatchMode.QUEUE, 60 * MILLI, 60 * MILLI);
+        long expiring = worker.sendDispatch("model", DispatchMode.QUEUE, 90 * MILLI, 90 * MILLI);
         process.invalidInputs.add(ids.get(1));
         process.serviceNanos = 100 * MILLI;
 

@@ -408,7 +408,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
         }
 
         @Override
-        public boolean canJoin(Long first, Long other) {
+        public boolean canJoin(Long first, Long other, int batchSize) {
             return joinable.test(first, other);
         }
 

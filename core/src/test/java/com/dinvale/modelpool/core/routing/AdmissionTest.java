@@ -35,16 +35,17 @@ class AdmissionTest {
         pool.clock.advanceBy(MILLISECOND);
     }
 
-    @Test
-    void clientWithManyShortRequestsInFlightIsNotRefused() {
+    @ParameterizedTest
+    @CsvSource({"1, 64", "1, 1024", "20, 64"})
+    void clientWithManyShortRequestsInFlightIsNotRefused(long serviceMillis, int inFlightCount) {
         pool.addModel("model", Priority.STANDARD, 10_000);
-        pool.addWorker(4).addReplica("model", 0, 0, () -> MILLISECOND);
+        pool.addWorker(4).addReplica("model", 0, 0, () -> serviceMillis * MILLISECOND);
         pool.clock.advanceBy(MILLISECOND);
         List<Request> pending = new ArrayList<>();
 
         for (int tick = 0; tick < 8000; tick++) {
             pending.removeIf(Request::hasResult);
-            while (pending.size() < 64) {
+            while (pending.size() < inFlightCount) {
                 pending.add(pool.sendRequest(0, "model"));
             }
             pool.clock.advanceBy(MILLISECOND);

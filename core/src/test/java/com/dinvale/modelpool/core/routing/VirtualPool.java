@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.routing;
 
+import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
@@ -88,10 +89,14 @@ final class VirtualPool {
     }
 
     void setReserveSlots(String name, double slots) {
+        changeModel(name, model -> model.setReserveSlots(slots));
+    }
+
+    void changeModel(String name, Consumer<ModelPolicy.Builder> change) {
         changePolicy(next -> {
             next.getModelsBuilderList().stream()
                     .filter(model -> model.getName().equals(name))
-                    .forEach(model -> model.setReserveSlots(slots));
+                    .forEach(change);
             return next;
         });
     }
@@ -374,8 +379,8 @@ final class VirtualPool {
 
         ModelProcess addReplica(
                 String model, String digest, int exclusiveSlots, double share, LongSupplier serviceNanos) {
-            ModelProcess process = new ModelProcess(this, serviceNanos);
             ModelPolicy modelPolicy = java.util.Objects.requireNonNull(policy.findModel(model));
+            ModelProcess process = new ModelProcess(this, serviceNanos, ExecutionShape.fromPolicy(modelPolicy));
             SlotReplica<Request> replica =
                     slots.addReplica(model, digest, modelPolicy.getPriority(), process, () -> {});
             long warmUpNanos = serviceNanos.getAsLong();
@@ -387,6 +392,7 @@ final class VirtualPool {
                     .setState(ReplicaState.READY)
                     .setExclusiveSlots(exclusiveSlots)
                     .setReservedShare(share)
+                    .setThreads(modelPolicy.getThreads())
                     .setLoadNanos(2 * SECOND)
                     .setServiceNanos(warmUpNanos));
             publishTable();
@@ -454,6 +460,8 @@ final class VirtualPool {
     final class ModelProcess extends Pausable implements ReplicaExecutor<Request> {
         private final Worker worker;
         private final LongSupplier serviceNanos;
+        private final ExecutionShape shape;
+        boolean joinable = true;
         Completed.Status status = Completed.Status.OK;
         int executionCount;
         int sharedExecutionCount;
@@ -481,7 +489,23 @@ final class VirtualPool {
         private Consumer<ReplicaCrash.Builder> restart = _ -> {};
         private BitSet exclusiveSlots = new BitSet();
 
-        ModelProcess(Worker worker, LongSupplier serviceNanos) {
+        @Override
+        public int getSlotsPerBatch() {
+            return shape.threadCount();
+        }
+
+        @Override
+        public int getMaxBatchSize() {
+            return shape.maxBatchSize();
+        }
+
+        @Override
+        public boolean canJoin(Request first, Request other, int batchSize) {
+            return joinable;
+        }
+
+        ModelProcess(Worker worker, LongSupplier serviceNanos, ExecutionShape shape) {
+            this.shape = shape;
             this.worker = worker;
             this.serviceNanos = serviceNanos;
         }
@@ -496,28 +520,34 @@ final class VirtualPool {
 
         @Override
         public Execution execute(BitSet slotIndexes, List<Request> inputs, Completion<Request> completion) {
-            Request input = inputs.getFirst();
             executionCount++;
             sharedExecutionCount += exclusiveSlots.intersects(slotIndexes) ? 0 : 1;
-            input.executionCount++;
-            heldInputs.add(input);
-            input.lastStartNanos = clock.getNanos();
-            if (input.crashes) {
+            for (Request input : inputs) {
+                input.executionCount++;
+                input.lastStartNanos = clock.getNanos();
+                heldInputs.add(input);
+            }
+            boolean crashes = inputs.stream().anyMatch(input -> input.crashes);
+            if (crashes) {
                 clock.schedule(crashDelayNanos, () -> crashProcess(crashCause));
             }
             Completed.Status outcome = status;
             boolean succeeds = outcome == Completed.Status.OK;
-            long nanos = input.serviceNanos > 0 ? input.serviceNanos : serviceNanos.getAsLong();
+            // A batch takes as long as its slowest request.
+            long ownNanos =
+                    inputs.stream().mapToLong(input -> input.serviceNanos).max().orElseThrow();
+            long nanos = ownNanos > 0 ? ownNanos : serviceNanos.getAsLong();
             long requiredNanos = succeeds ? (long) (slowdown * nanos) : 100_000;
             Consumer<ExecutionTime> onEnd = time -> {
-                if (!input.crashes) {
-                    heldInputs.remove(input);
+                if (!crashes) {
+                    inputs.forEach(heldInputs::remove);
                     long endNanos = clock.getNanos();
                     sendReply(() -> completion.complete(
-                            List.of(
-                                    succeeds
+                            inputs.stream()
+                                    .map(input -> succeeds
                                             ? RequestOutcome.ofResult(input)
-                                            : RequestOutcome.ofError(outcome, "injected")),
+                                            : RequestOutcome.<Request>ofError(outcome, "injected"))
+                                    .toList(),
                             addReplyDelay(time, clock.getNanos() - endNanos)));
                 }
             };

@@ -216,6 +216,11 @@ final class BackendCall implements InferenceCall<ByteBuf> {
     }
 
     @Override
+    public String getCallerName() {
+        return state.routingLoop.clientKeys.findKeyName(state.backend.getPolicy(), clientKey);
+    }
+
+    @Override
     public boolean isDuplicate() {
         return duplicate;
     }

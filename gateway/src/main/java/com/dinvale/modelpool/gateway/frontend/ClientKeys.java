@@ -72,6 +72,12 @@ final class ClientKeys {
                         "client key '" + grant.keyName() + "' does not name model '" + modelName + "'");
     }
 
+    /** Returns the name of {@code key}; an empty string if there is no key, or keys are ignored. */
+    String findKeyName(PolicySnapshot policy, @Nullable String key) {
+        Grant grant = key == null || mode == KeyMode.IGNORED ? null : findGrant(policy, key);
+        return grant == null ? "" : grant.keyName();
+    }
+
     private boolean isKeyRequired(PolicySnapshot policy) {
         return switch (mode) {
             case REQUIRED -> true;

@@ -151,9 +151,10 @@ public final class ClusterState {
                 .findReplica(other -> other != replica && other.getModel() == replica.getModel() && other.isPinned());
     }
 
-    /** Returns whether the replica must move: it retires, or its worker is impaired, is draining, is not selected or has no slot for it. */
+    /** Returns whether the replica must move: it retires or cannot be reloaded, or its worker is impaired, is draining, is not selected or has no slot for it. */
     public boolean mustMigrate(Replica replica) {
         return replica.isRetiring()
+                || replica.isReloadBlocked()
                 || replica.getWorker().isImpaired()
                 || replica.getWorker().isDraining()
                 || !replica.getWorker().isSelectedBy(replica.getModel())

@@ -28,6 +28,7 @@ public final class Replica {
     private boolean exclusive;
     private long readyNanos;
     private boolean retiring;
+    private boolean reloadBlocked;
     private long retiringSinceNanos;
     private boolean overdue;
 
@@ -196,6 +197,11 @@ public final class Replica {
         retiring = next;
     }
 
+    /** Returns whether it runs with an earlier value of {@code threads}, and its worker has no room to load it again. */
+    public boolean isReloadBlocked() {
+        return reloadBlocked;
+    }
+
     boolean isPinnedOnWorker() {
         return sentSlots != UNPINNED;
     }
@@ -203,8 +209,11 @@ public final class Replica {
     /** Returns whether anything that planning depends on has changed. */
     boolean applyStatus(ReplicaStatus status, long nowNanos) {
         double slots = status.getExclusiveSlots() + status.getReservedShare();
-        boolean changed =
-                replicaClass != status.getReplicaClass() || reservedSlots != slots || state != status.getState();
+        boolean changed = replicaClass != status.getReplicaClass()
+                || reservedSlots != slots
+                || state != status.getState()
+                || reloadBlocked != status.getReloadBlocked();
+        reloadBlocked = status.getReloadBlocked();
         setReserve(status.getReplicaClass(), slots, status.getExclusiveSlots() > 0);
         sentSlots = isPinned() ? reservedSlots : UNPINNED;
         reportedSlots = sentSlots;

@@ -40,6 +40,9 @@ public final class CapacityAdmission {
     /** The number of waiting calls at {@link #backedUpSinceNanos}. */
     private int initialWaitingCount;
 
+    /** The most admitted calls in the first half of that interval. */
+    private int earlyPeakCount;
+
     private long backlogStartNanos;
     /** The results since {@link #backlogStartNanos}. */
     private long completedCount;
@@ -110,7 +113,9 @@ public final class CapacityAdmission {
         // However many requests it holds, a backlog that short delays none of them noticeably.
         boolean negligible =
                 waitNanos + executionNanos < model.getPolicy().getDeadlineNanos() / THRESHOLDS.negligibleWaitDivisor();
-        updateOverload(shallow, nowNanos);
+        boolean tolerated =
+                waitNanos + executionNanos < model.getPolicy().getDeadlineNanos() / THRESHOLDS.toleratedWaitDivisor();
+        updateOverload(shallow, tolerated, nowNanos);
         if ((!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * THRESHOLDS.maxWaitShare()))
                 || (overloaded && !shallow && !negligible)) {
             lastRefusalNanos = nowNanos;
@@ -236,7 +241,7 @@ public final class CapacityAdmission {
                         nowNanos);
     }
 
-    private void updateOverload(boolean shallow, long nowNanos) {
+    private void updateOverload(boolean shallow, boolean tolerated, long nowNanos) {
         long intervalNanos = Math.max(THRESHOLDS.minOverloadNanos(), (long)
                 ((double) model.getPolicy().getDeadlineNanos() * (1 - THRESHOLDS.maxWaitShare())));
         if (overloaded && nowNanos - lastRefusalNanos > intervalNanos) {
@@ -257,10 +262,14 @@ public final class CapacityAdmission {
             overloaded = false;
         } else if (!backedUp) {
             startInterval(nowNanos);
+        } else if (nowNanos - backedUpSinceNanos < intervalNanos / 2) {
+            earlyPeakCount = Math.max(earlyPeakCount, occupancy.getCallCount());
         } else if (!overloaded && nowNanos - backedUpSinceNanos > intervalNanos) {
             boolean explainedByBursts = lastRefusalNanos - backedUpSinceNanos < 0
                     && waitingCount.getAsInt() < arrivals.estimateBurstBacklog();
-            if (waitingCount.getAsInt() < initialWaitingCount || explainedByBursts) {
+            // Clients with a fixed number of requests in flight keep a backlog that does not grow.
+            boolean constant = tolerated && occupancy.getCallCount() <= earlyPeakCount + Math.sqrt(earlyPeakCount);
+            if (waitingCount.getAsInt() < initialWaitingCount || explainedByBursts || constant) {
                 startInterval(nowNanos);
             } else {
                 overloaded = true;
@@ -273,6 +282,7 @@ public final class CapacityAdmission {
         backedUp = true;
         backedUpSinceNanos = nowNanos;
         initialWaitingCount = waitingCount.getAsInt();
+        earlyPeakCount = 0;
     }
 
     private @Nullable Failure checkLoad(String digest, long remainingNanos, long nowNanos) {

@@ -94,8 +94,11 @@ sealed class BacklogStrategy implements DispatchStrategy permits SubsetStrategy 
 
     private Target createTarget(Replica replica, long nowNanos) {
         int slotCount = replica.getSlotCount();
-        int position =
-                Math.max(0, replica.getInFlightCount() + estimateForeignCount(replica, nowNanos) + 1 - slotCount);
+        int attemptCount = replica.getInFlightCount() + estimateForeignCount(replica, nowNanos);
+        // Batches form only in a queue, so the first attempts take a slot each.
+        int position = attemptCount < slotCount
+                ? 0
+                : Math.max(1, (int) (attemptCount / model.getMeanBatchSize()) + 1 - slotCount);
         // With a larger penalty, a slow replica would stay idle while requests are refused for the others' full queues.
         long penaltyNanos = Math.min(
                 replica.getPenaltyNanos(),
@@ -109,7 +112,8 @@ sealed class BacklogStrategy implements DispatchStrategy permits SubsetStrategy 
         if (backlog == null) {
             return 0;
         }
-        long endedCount = (nowNanos - backlog.nanos) * replica.getSlotCount() / Math.max(1, model.getExecutionNanos());
+        long attemptNanos = (long) (model.getMeanBatchSize() * (double) (nowNanos - backlog.nanos));
+        long endedCount = attemptNanos * replica.getSlotCount() / Math.max(1, model.getExecutionNanos());
         // A queue drains at the slots' rate, but the slots themselves tend to stay taken.
         long lastingCount = Math.min(backlog.count, replica.getSlotCount() + 1)
                 - endedCount / (2L * THRESHOLDS.backlogLifetimeServices());

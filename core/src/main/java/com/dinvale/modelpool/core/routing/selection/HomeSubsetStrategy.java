@@ -187,7 +187,10 @@ final class HomeSubsetStrategy implements DispatchStrategy {
     @Override
     public void onAttemptSent(Target target, long nowNanos) {
         Slot slot = getSlots(target.replica()).get(target.slotIndex());
-        insertSlot(slot, nowNanos + target.waitNanos() + model.serviceTime.getMeanNanos(), nowNanos);
+        // Queued attempts share a batch.
+        double batchSize = target.queuePosition() == 0 ? 1 : model.getMeanBatchSize();
+        long serviceNanos = (long) ((double) model.serviceTime.getMeanNanos() / batchSize);
+        insertSlot(slot, nowNanos + target.waitNanos() + serviceNanos, nowNanos);
     }
 
     @Override

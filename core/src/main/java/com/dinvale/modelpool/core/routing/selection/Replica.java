@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.core.routing.selection;
 
+import com.dinvale.modelpool.api.ExecutionShape;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.routing.health.ReplicaHealth;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
@@ -7,11 +9,21 @@ import com.dinvale.modelpool.core.routing.state.ModelContext;
 /** A ready replica, and this gateway's attempts on it. */
 public final class Replica {
     /**
-     * The slots that a worker gives a replica.
+     * The slots that a worker gives a replica. Routing counts the slots of one batch as one.
      *
      * @param reserved whether the replica is guaranteed a share of the shared slots
      */
-    public record Slots(int exclusiveCount, int sharedCount, boolean reserved) {}
+    public record Slots(int exclusiveCount, int sharedCount, boolean reserved) {
+        /** {@code sharedSlotCount} is the number of the worker's slots that are not exclusive. */
+        public static Slots fromStatus(ReplicaStatus status, int sharedSlotCount) {
+            ExecutionShape shape = new ExecutionShape(1, Math.max(1, status.getThreads()));
+            int exclusiveCount = shape.countConcurrentBatches(status.getExclusiveSlots());
+            return new Slots(
+                    exclusiveCount,
+                    shape.countConcurrentBatches(status.getExclusiveSlots() + sharedSlotCount) - exclusiveCount,
+                    status.getReservedShare() > 0);
+        }
+    }
 
     public final ModelContext model;
     public final String workerId;

@@ -120,9 +120,9 @@ public final class ReplicaSelector {
         return digest.isEmpty() ? servingCount : sumGroups(digest, group -> group.replicas.size());
     }
 
-    /** Counts the slots of those replicas. */
+    /** Counts the slots of those replicas, each as the attempts of a mean batch. */
     public int countSlots(String digest) {
-        return sumGroups(digest, group -> group.slotCount);
+        return (int) (sumGroups(digest, group -> group.slotCount) * model.getMeanBatchSize());
     }
 
     /** Counts the attempts that those replicas have not answered. */

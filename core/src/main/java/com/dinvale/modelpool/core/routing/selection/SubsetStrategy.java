@@ -88,7 +88,7 @@ final class SubsetStrategy extends BacklogStrategy {
         peakDemand = Math.max(peakDemand, model.getInFlightCount() + model.getWaitingCount());
         int demandWidth = Math.ceilDiv(
                 THRESHOLDS.subsetSlotsPerRequest() * Math.max(peakDemand, previousPeakDemand) * gatewayCount,
-                Math.max(1, slotCount));
+                Math.max(1, (int) (slotCount * model.getMeanBatchSize())));
         reservedGroup.adjustWidth(demandWidth);
         unreservedGroup.adjustWidth(demandWidth);
         return super.selectTarget(criteria, nowNanos);

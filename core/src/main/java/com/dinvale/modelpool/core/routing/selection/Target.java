@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where and how to send an attempt.
  *
- * @param queuePosition 0 if a slot is expected to be idle; otherwise the expected position in the worker's queue
+ * @param queuePosition 0 if a slot is expected to be idle; otherwise the expected position, in batches, in the worker's queue
  * @param waitNanos the expected time in that queue, plus the replica's penalty
  * @param maxWaitNanos with a start mode, the longest expected wait that the worker may accept
  * @param slotIndex which of the replica's slots the strategy counts the attempt against

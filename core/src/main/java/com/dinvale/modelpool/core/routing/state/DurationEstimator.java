@@ -5,7 +5,7 @@ package com.dinvale.modelpool.core.routing.state;
  * moves either by a bounded factor, so the late replies of a paused worker do not distort them.
  */
 public final class DurationEstimator {
-    private static final int MEAN_WINDOW = 32;
+    static final int MEAN_WINDOW = 32;
     private static final double MIN_EXCESS_NANOS = 200_000;
     private static final double INCREASE_FACTOR = 1.25;
     /** 99 decreases cancel one increase, so the estimate settles where 1% of the samples exceed it. */

@@ -13,10 +13,10 @@ public final class ModelContext {
     public final RoutingContext gateway;
     public final String name;
 
-    /** The time for which an attempt holds a slot. */
+    /** The time for which an attempt's batch holds its slots. */
     public final DurationEstimator serviceTime = new DurationEstimator();
 
-    /** The service time without the wait for a CPU, which is what the model demands of the pool. */
+    /** An attempt's part of the service time without the wait for a CPU, which is what the model demands of the pool. */
     public final DurationEstimator cost = new DurationEstimator();
 
     /** The nanoseconds for which an attempt waits for a CPU. */
@@ -32,6 +32,7 @@ public final class ModelContext {
     private ModelPolicy policy;
     private VersionRoles roles;
     private int inFlightCount;
+    private double meanBatchSize = 1;
     private long starvedUntilNanos;
 
     public ModelContext(RoutingContext gateway, ModelPolicy policy, IntSupplier waitingCount) {
@@ -99,6 +100,24 @@ public final class ModelContext {
 
     public void addInFlightCount(int change) {
         inFlightCount += change;
+    }
+
+    /**
+     * Returns the mean size of an attempt's batch. Queues are measured in such batches, so they grow with the batches that
+     * workers form from them, and stay short for requests that cannot be joined.
+     */
+    public double getMeanBatchSize() {
+        return meanBatchSize;
+    }
+
+    /** Must accompany each sample of {@link #serviceTime}, so that the two means describe the same batches. */
+    public void recordBatchSize(int batchSize) {
+        meanBatchSize += (batchSize - meanBatchSize) / DurationEstimator.MEAN_WINDOW;
+    }
+
+    /** Returns the factor by which a batch of {@code batchSize} may outlast the mean one without being slow. */
+    public double getBatchScale(int batchSize) {
+        return Math.max(1, batchSize / meanBatchSize);
     }
 
     /** An attempt has lost its whole tolerance to other models that outrank this one. */

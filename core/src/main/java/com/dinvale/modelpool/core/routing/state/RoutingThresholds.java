@@ -32,6 +32,7 @@ package com.dinvale.modelpool.core.routing.state;
  * @param maxInputBytes the same for their inputs
  * @param maxWaitShare the part of a request's slack that its expected wait may take; the rest covers estimation errors
  * @param negligibleWaitDivisor an overload refuses no request whose wait and execution take less than the deadline over this
+ * @param toleratedWaitDivisor a backlog that does not grow is no overload while wait and execution are below the deadline over this
  * @param minOverloadNanos a backlog is a sustained overload after this time, and after that rest of the deadline
  * @param scaleOutDivisor loads suspend the overload state if they add the ready replicas over this; churn must not
  * @param settleNanos and for this long after they end, until the mean response time reflects the new replicas
@@ -85,6 +86,7 @@ public record RoutingThresholds(
         long maxInputBytes,
         double maxWaitShare,
         int negligibleWaitDivisor,
+        int toleratedWaitDivisor,
         long minOverloadNanos,
         int scaleOutDivisor,
         long settleNanos,
@@ -140,6 +142,7 @@ public record RoutingThresholds(
             /* maxInputBytes= */ 256L << 20,
             /* maxWaitShare= */ 0.75,
             /* negligibleWaitDivisor= */ 256,
+            /* toleratedWaitDivisor= */ 16,
             /* minOverloadNanos= */ 250 * MILLISECOND,
             /* scaleOutDivisor= */ 4,
             /* settleNanos= */ 500 * MILLISECOND,

@@ -1,0 +1,98 @@
+package com.dinvale.modelpool.core.routing;
+
+import static com.dinvale.modelpool.core.routing.VirtualPool.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.routing.VirtualPool.Request;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Gateways in front of replicas whose batches take 20 ms, whatever their size. */
+class BatchRoutingTest {
+    private final VirtualPool pool = new VirtualPool(2, true, 1);
+
+    private void addModel(Priority priority, int maxBatchSize, int threadCount, int workerCount, int slotCount) {
+        pool.addModel("model", priority, 500);
+        pool.changeModel("model", model -> model.setMaxBatchSize(maxBatchSize).setThreads(threadCount));
+        for (int index = 0; index < workerCount; index++) {
+            pool.addWorker(slotCount)
+                    .addReplica("model", priority == Priority.CRITICAL ? slotCount : 0, 0, () -> 20 * MILLISECOND);
+        }
+        pool.clock.advanceBy(MILLISECOND);
+    }
+
+    private VirtualTraffic sendTraffic(double rate) {
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", rate, 1, 0, 1);
+        pool.clock.advanceBy(4 * SECOND);
+        return traffic;
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "STANDARD, 16, 1, 1, 1",
+        "STANDARD, 8, 1, 40, 1",
+        "BULK, 16, 2, 3, 4",
+        "STANDARD, 1, 4, 6, 8",
+        "CRITICAL, 16, 1, 3, 2",
+        "CRITICAL, 1, 4, 6, 8"
+    })
+    void overloadFillsBatchesAndKeepsDeadlines(
+            Priority priority, int maxBatchSize, int threadCount, int workerCount, int slotCount) {
+        addModel(priority, maxBatchSize, threadCount, workerCount, slotCount);
+        double capacity = 50.0 * maxBatchSize * workerCount * slotCount / threadCount;
+
+        VirtualTraffic traffic = sendTraffic(1.5 * capacity);
+
+        assertThat(traffic.getGoodput(2, 4)).isGreaterThan(0.95 * capacity);
+        assertThat(traffic.selectRequests(1, 3.5))
+                .extracting(Request::getStatus)
+                .containsOnly("OK", "NO_CAPACITY");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STANDARD", "BULK", "CRITICAL"})
+    void loadThatOnlyBatchesCanServeIsAdmitted(Priority priority) {
+        addModel(priority, 16, 1, 4, 2);
+
+        VirtualTraffic traffic = sendTraffic(0.7 * 50 * 16 * 8);
+
+        assertThat(traffic.getLatencyMillis(0.999, 1, 3.5)).isLessThan(80);
+    }
+
+    @Test
+    void requestsThatCannotBeJoinedGetNoDeeperQueue() {
+        addModel(Priority.STANDARD, 32, 1, 20, 1);
+        pool.workers.forEach(worker -> worker.processes.getFirst().joinable = false);
+
+        VirtualTraffic traffic = sendTraffic(2000);
+
+        long[] latencies = traffic.listResultNanos(2, 3.5);
+        assertThat(traffic.getGoodput(2, 4)).isGreaterThan(950);
+        assertThat(latencies[latencies.length - 1]).isLessThan(200 * MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1", "true, 3", "false, 1", "false, 3"})
+    void requestThatCrashesOrNeverEndsFailsNoOtherOfItsBatch(boolean crashes, int workerCount) {
+        addModel(Priority.STANDARD, 16, 1, workerCount, crashes ? 1 : 2);
+        sendTraffic(300).rate = 0;
+        pool.clock.advanceBy(SECOND);
+
+        List<Request> requests = IntStream.range(0, 20)
+                .mapToObj(_ -> pool.sendRequest(0, "model"))
+                .toList();
+        Request bad = requests.get(12);
+        bad.crashes = crashes;
+        bad.serviceNanos = crashes ? 0 : 1000 * SECOND;
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(bad.getStatus()).isIn("MODEL_FAILED", "DEADLINE");
+        assertThat(requests).filteredOn(request -> request.executionCount > 1).hasSizeGreaterThan(1);
+        assertThat(requests).filteredOn(request -> !request.hasResult()).containsExactly(bad);
+    }
+}
