@@ -1,6 +1,6 @@
-import java.util.BitSet;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.DemandReport;
@@ -30,7 +30,9 @@ import com.dinvale.modelpool.transport.link.LeaderLink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -44,15 +46,15 @@ import java.util.stream.Stream;
  * own process as linked. No request is served.
  *
  * <p>Arguments: a directory with the credentials in worker/ and gateway/; the controllers' link addresses; a file with
- * one "model requests-per-second service-milliseconds" per line; a prefix for the ids; the numbers of workers and of
+ * one "model requests-per-second service-milliseconds" per line, which is read again when it is replaced; a prefix for the ids; the numbers of workers and of
  * gateways. A process has one handshake thread, so give it at most 500 workers. Four times a second it prints the Unix
  * time in milliseconds, the connected workers, the totals of lost sessions, replica changes and fetches, the lowest
- * revision of a worker, and the pinned replicas.
+ * revision of a worker, and the pinned replicas. Standard error gets "load", that time and the model for each elastic
+ * replica that a worker is told to load.
  */
 public final class SyntheticNodes {
     private static final long MILLISECOND = 1_000_000;
     private static final long REPORT_NANOS = 50 * MILLISECOND;
-    private static final int WORKERS_PER_MACHINE = 16;
     private static final AtomicInteger CONNECTED_COUNT = new AtomicInteger();
     private static final AtomicInteger LOST_SESSION_COUNT = new AtomicInteger();
     private static final AtomicInteger CHANGE_COUNT = new AtomicInteger();
@@ -60,6 +62,8 @@ public final class SyntheticNodes {
 
     /** Confined to the loop. */
     private static final List<Worker> WORKERS = new ArrayList<>();
+
+    private static volatile List<Traffic> traffic = List.of();
 
     private record Traffic(String model, double rate, double serviceMillis) {}
 
@@ -71,25 +75,40 @@ public final class SyntheticNodes {
         Transport gatewayTransport = new Transport(loop, new Security(Path.of(arguments[0], "gateway"), false));
         List<Address> controllers =
                 Stream.of(arguments[1].split(",")).map(Address::parseAddress).toList();
-        List<Traffic> traffic = Files.readAllLines(Path.of(arguments[2])).stream()
-                .map(line -> line.split(" "))
-                .map(fields -> new Traffic(fields[0], Double.parseDouble(fields[1]), Double.parseDouble(fields[2])))
-                .toList();
+        Thread.ofPlatform().daemon().start(() -> watchTraffic(Path.of(arguments[2])));
         String prefix = arguments[3];
         for (int index = 0; index < Integer.parseInt(arguments[4]); index++) {
             String id = prefix + "-worker-" + index;
-            String machineId = prefix + "-" + index / WORKERS_PER_MACHINE;
-            loop.execute(() -> WORKERS.add(new Worker(id, machineId, workerTransport, controllers)));
+            loop.execute(() -> WORKERS.add(new Worker(id, workerTransport, controllers)));
             // Spreads the heartbeats, as those of separate processes are.
             Thread.sleep(5);
         }
         for (int index = 0; index < Integer.parseInt(arguments[5]); index++) {
             String id = prefix + "-gateway-" + index;
-            loop.execute(() -> new Gateway(id, traffic, gatewayTransport, controllers));
+            loop.execute(() -> new Gateway(id, gatewayTransport, controllers));
         }
         while (true) {
             Thread.sleep(250 - System.currentTimeMillis() % 250);
             System.out.println(loop.callAndWait(SyntheticNodes::formatCounters));
+        }
+    }
+
+    private static void watchTraffic(Path file) {
+        try {
+            Object readKey = null;
+            while (true) {
+                Object key = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+                if (!key.equals(readKey)) {
+                    readKey = key;
+                    traffic = Files.readAllLines(file).stream()
+                            .map(line -> line.split(" "))
+                            .map(fields -> new Traffic(fields[0], Double.parseDouble(fields[1]), Double.parseDouble(fields[2])))
+                            .toList();
+                }
+                Thread.sleep(10);
+            }
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException("cannot read " + file, e);
         }
     }
 
@@ -116,7 +135,7 @@ public final class SyntheticNodes {
         private final LeaderLink link;
         private final Set<String> cachedDigests = new HashSet<>();
 
-        Worker(String id, String machineId, Transport transport, List<Address> controllers) {
+        Worker(String id, Transport transport, List<Address> controllers) {
             loop = transport.getLoop();
             WorkerSpec spec = WorkerSpec.newBuilder()
                     .setLinkAddress(createHost(id) + ":1")
@@ -126,7 +145,8 @@ public final class SyntheticNodes {
                     .setMaxModels(3)
                     // Four times the memory, at the scale of the artifacts of write_pool.py.
                     .setCacheBytes(192 << 10)
-                    .setMachineId(machineId)
+                    .setMachineId(id)
+                    .setDistinguishesVersions(true)
                     .setMachineCpuCount(2)
                     .build();
             hello = NodeHello.newBuilder()
@@ -217,6 +237,9 @@ public final class SyntheticNodes {
         @Override
         public Instance<String> createInstance(
                 ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
+            if (replicaClass == ReplicaClass.ELASTIC) {
+                System.err.println("load " + System.currentTimeMillis() + " " + model.getName());
+            }
             return new Instance<>() {
                 @Override
                 public void startProcess() {
@@ -260,14 +283,16 @@ public final class SyntheticNodes {
         private PolicySnapshot policy = PolicySnapshot.NONE;
         private FenceProbe lastProbe = FenceProbe.getDefaultInstance();
 
-        Gateway(String id, List<Traffic> traffic, Transport transport, List<Address> controllers) {
+        Gateway(String id, Transport transport, List<Address> controllers) {
             hello = NodeHello.newBuilder()
                     .setNodeId(id)
                     .setIncarnation(ThreadLocalRandom.current().nextLong())
-                    .setGateway(GatewaySpec.newBuilder().setLinkAddress(createHost(id) + ":1"))
+                    .setGateway(GatewaySpec.newBuilder()
+                            .setLinkAddress(createHost(id) + ":1")
+                            .setPoolSchemaVersion(ModelSchema.VERSION))
                     .build();
             link = new LeaderLink(transport, controllers, this);
-            transport.getLoop().scheduleRepeating(REPORT_NANOS, () -> reportDemand(traffic));
+            transport.getLoop().scheduleRepeating(REPORT_NANOS, this::reportDemand);
             transport.getLoop().scheduleRepeating(500 * MILLISECOND, this::renewLease);
         }
 
@@ -281,7 +306,7 @@ public final class SyntheticNodes {
                             .setRenewalNanos(System.nanoTime())));
         }
 
-        private void reportDemand(List<Traffic> traffic) {
+        private void reportDemand() {
             DemandReport.Builder report = DemandReport.newBuilder().setIntervalNanos(REPORT_NANOS);
             for (Traffic entry : traffic) {
                 int count = drawPoisson(entry.rate() * REPORT_NANOS / 1e9);

@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
-"""Kills the leader of three real controllers that serve SyntheticNodes.java over TLS, and times the recovery.
+"""Measures the leader of three real controllers that serve SyntheticNodes.java over TLS: its threads' CPU time, the
+time in which it orders a surge's loads, and the recovery from its kill.
 
 Ten processes have 400 workers and 4 gateways each, all on loopback. Each controller gets an eighth of the CPUs, and the
-synthetic nodes get the rest; use 32.
+synthetic nodes get the rest; use 32. With fewer than 8, all processes share them, and the nodes are two processes.
 """
 
+import argparse
+import contextlib
 import json
 import os
 import secrets
@@ -14,16 +17,18 @@ import sys
 import tempfile
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 CHECKOUT = Path(__file__).resolve().parents[2]
 FIRST_PORT = 15740
-WORKERS_PER_PROCESS = 400
+WORKER_COUNT = 4000
+GATEWAY_COUNT = 40
 OBSERVATION_SECONDS = 20
 # The columns of SyntheticNodes.java's output.
-CONNECTED, LOST_SESSIONS, REPLICA_CHANGES, MIN_REVISION, PINNED_REPLICAS = 1, 2, 3, 5, 6
+CONNECTED, LOST_SESSIONS, REPLICA_CHANGES, FETCHES, MIN_REVISION, PINNED_REPLICAS = range(1, 7)
 
 
 def wait_until(condition: Callable[[], object], timeout_seconds: float) -> None:
@@ -35,13 +40,13 @@ def wait_until(condition: Callable[[], object], timeout_seconds: float) -> None:
 class Cluster:
     """Keeps its files in the working directory."""
 
-    def __init__(self, home: str, process_count: int) -> None:
+    def __init__(self, home: str) -> None:
         self.home = home
-        self.process_count = process_count
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.token = secrets.token_hex(32)
         self.cpus = sorted(os.sched_getaffinity(0))
         self.controller_cpu_count = len(self.cpus) // 8
+        self.process_count = 10 if self.controller_cpu_count else 2
 
     def run_command(self, arguments: str) -> int:
         environment = os.environ | {
@@ -72,8 +77,9 @@ class Cluster:
             f" --raft-port {FIRST_PORT + 6 + index} --peers {peers} --store https://localhost:{FIRST_PORT + 9}",
         )
 
-    def start_pool(self) -> None:
-        subprocess.run([sys.executable, CHECKOUT / "benchmarks/scale/write_pool.py", "."], check=True)
+    def start_pool(self, catalog_count: int, requested_count: int) -> None:
+        script = CHECKOUT / "benchmarks/scale/write_pool.py"
+        subprocess.run([sys.executable, script, str(catalog_count), str(requested_count)], check=True)
         Path("token").touch(0o600)
         Path("token").write_text(self.token)
         for role in ("store", "controller", "gateway", "worker"):
@@ -90,14 +96,15 @@ class Cluster:
         self.run_command(f"push --store https://localhost:{FIRST_PORT + 9} {artifacts}")
         links = ",".join(f"127.0.0.1:{FIRST_PORT + 3 + index}" for index in range(3))
         for index in range(self.process_count):
-            arguments = f"SyntheticNodes tls {links} traffic.txt n{index} {WORKERS_PER_PROCESS} 4"
+            counts = f"{WORKER_COUNT // self.process_count} {GATEWAY_COUNT // self.process_count}"
+            arguments = f"SyntheticNodes tls {links} traffic.txt n{index} {counts}"
             self.start_process(
                 f"n{index}",
                 self.cpus[3 * self.controller_cpu_count :],
                 [java, "-Xmx2g", "-XX:+UseSerialGC", "-cp", class_path, *arguments.split()],
             )
         wait_until(self.is_connected, 60)
-        wait_until(lambda: self.run_command("apply -f pool.json") == 0, 15)
+        wait_until(lambda: self.run_command("apply -f pool.json") == 0, 60)
 
     def read_column(self, column: int) -> list[int]:
         """Returns the latest value of each synthetic process."""
@@ -105,7 +112,19 @@ class Cluster:
         return [int(lines[-2].split()[column]) if len(lines) > 1 else 0 for lines in outputs]
 
     def is_connected(self) -> bool:
-        return min(self.read_column(CONNECTED)) == WORKERS_PER_PROCESS
+        return sum(self.read_column(CONNECTED)) == WORKER_COUNT
+
+    def find_leader_index(self) -> int:
+        return int(self.fetch_json(0, "status")["leader"][1:])
+
+    def read_cpu_nanos(self, index: int) -> Counter[str]:
+        """Returns the CPU time of a controller's threads in nanoseconds, by the first word of their names."""
+        totals: Counter[str] = Counter()
+        for task in Path(f"/proc/{self.processes[f'c{index}'].pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                name = (task / "comm").read_text().strip().split("-")[0]
+                totals[name] += int((task / "schedstat").read_text().split()[0])
+        return totals
 
     def fetch_json(self, index: int, path: str) -> Any:
         request = urllib.request.Request(
@@ -116,8 +135,28 @@ class Cluster:
             return json.load(response)
 
 
+def measure_threads(cluster: Cluster, leader_index: int, seconds: float) -> str:
+    earlier = cluster.read_cpu_nanos(leader_index)
+    fetch_count = sum(cluster.read_column(FETCHES))
+    time.sleep(seconds)
+    used = cluster.read_cpu_nanos(leader_index) - earlier
+    shares = ", ".join(f"{name} {used[name] / seconds / 1e9:.0%}" for name in ("controller", "links"))
+    return f"busy: {shares}; {(sum(cluster.read_column(FETCHES)) - fetch_count) / seconds:.0f} fetches/s"
+
+
+def measure_surge(cluster: Cluster, leader_index: int) -> str:
+    start = time.time()
+    Path("surge.txt").replace("traffic.txt")
+    threads = measure_threads(cluster, leader_index, 8)
+    lines = [line.split() for log in Path().glob("n*.log") for line in log.read_text().splitlines()]
+    delays = sorted(int(line[1]) / 1000 - start for line in lines if line[::2] == ["load", "invoice-classifier-0"])
+    delays = [delay for delay in delays if delay > 0]
+    times = [f"{share:.0%} after {delays[int(share * (len(delays) - 1))]:.2f} s" for share in (0.5, 0.9) if delays]
+    return f"{len(delays)} loads, {', '.join(times)}; {threads}"
+
+
 def measure_failover(cluster: Cluster) -> str:
-    leader_index = int(cluster.fetch_json(0, "status")["leader"][1:])
+    leader_index = cluster.find_leader_index()
     earlier = {column: sum(cluster.read_column(column)) for column in (LOST_SESSIONS, REPLICA_CHANGES)}
     pinned_counts = [sum(cluster.read_column(PINNED_REPLICAS))]
     cluster.processes[f"c{leader_index}"].kill()
@@ -152,14 +191,24 @@ def measure_change(cluster: Cluster, rate: int) -> str:
 
 
 def main() -> None:
-    home = subprocess.check_output([CHECKOUT / "bin/build"], text=True).strip()
-    cluster = Cluster(home, process_count=10)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--home", help="an installation to measure instead of this checkout's")
+    parser.add_argument("--catalog", type=int, default=0, help="further models without a reserve")
+    parser.add_argument("--requested", type=int, default=0, help="how many of those get a request every second")
+    parser.add_argument("--failovers", type=int, default=2)
+    options = parser.parse_args()
+    cluster = Cluster(options.home or subprocess.check_output([CHECKOUT / "bin/build"], text=True).strip())
     with tempfile.TemporaryDirectory() as directory:
         os.chdir(directory)
         try:
-            cluster.start_pool()
-            for index in range(2):
-                time.sleep(15)
+            cluster.start_pool(options.catalog, options.requested)
+            leader_index = cluster.find_leader_index()
+            print(f"start: {measure_threads(cluster, leader_index, 30)}", flush=True)
+            print(f"steady: {measure_threads(cluster, leader_index, 10)}", flush=True)
+            print(f"surge: {measure_surge(cluster, leader_index)}", flush=True)
+            print(f"after the surge: {measure_threads(cluster, leader_index, 10)}", flush=True)
+            for index in range(options.failovers):
+                time.sleep(15 * min(index, 1))
                 print(f"{measure_failover(cluster)}; {measure_change(cluster, 77 + index)}", flush=True)
         finally:
             for process in cluster.processes.values():
