@@ -54,6 +54,8 @@ public final class ControllerNode implements RunningNode {
 
     private final String id;
     private final NodeLoop loop = new NodeLoop("controller");
+    private final LinkThread linkThread = new LinkThread(loop);
+
     /** Keeps the copying and encryption of large bodies away from the planner and the leases. */
     private final NodeLoop httpLoop = new NodeLoop("admin");
     /** For parsing and for calls that block; the limit on HTTP connections bounds its tasks. */
@@ -105,7 +107,7 @@ public final class ControllerNode implements RunningNode {
         AdminServer adminServer = new AdminServer(
                 rootToken, endpoints, localRoutes, forwarder, supervisor, adminExecutor, metrics::recordAdminCall);
         PeerRequestHandler peerHandler = new PeerRequestHandler(supervisor);
-        Transport transport = new Transport(loop, node.security());
+        Transport transport = new Transport(linkThread.getIoLoop(), node.security());
         network.listen(
                 node.getListenAddress(settings.raftPort()),
                 request -> request.getKind() == PeerRequest.Kind.FORWARD_CALL
@@ -115,7 +117,10 @@ public final class ControllerNode implements RunningNode {
                 .listen(
                         transport,
                         node.getListenAddress(settings.linkPort()),
-                        () -> new NodeConnection(loop, this::handleHello, supervisor::listLinkAddresses));
+                        () -> NodeLink.createListener(
+                                linkThread,
+                                link -> new NodeConnection(
+                                        link, loop, this::handleHello, supervisor::listLinkAddresses)));
         transport.moveToHandshakeLoop(linkListener);
         HttpServer.listen(
                 new Transport(httpLoop, node.security()),
@@ -156,13 +161,19 @@ public final class ControllerNode implements RunningNode {
     }
 
     private LeaderTerm beginTerm(RaftMember member, long raftTerm) {
-        LeaderTerm next = new LeaderTerm(id, member, raftTerm, loop, metrics);
+        LeaderTerm next = new LeaderTerm(
+                id,
+                settings.node().getAdvertisedAddress(settings.linkPort()).toString(),
+                member,
+                raftTerm,
+                loop,
+                metrics);
         LOG.info(
                 "leading term {} at revision {}",
                 next.getTerm(),
                 next.getPolicy().getRevision());
         metrics.recordTermStart();
-        PlacementService placement = new PlacementService(next, next, placementMetrics);
+        PlacementService placement = new PlacementService(next, next, placementMetrics, linkThread::getLagNanos);
         ArtifactStore store = settings.store();
         next.startServices(
                 new FenceService(next),
@@ -241,6 +252,7 @@ public final class ControllerNode implements RunningNode {
         supervisor.close();
         loop.callAndWait(() -> checkLeadership() == null);
         loop.close();
+        linkThread.close();
         httpLoop.close();
         network.close();
     }

@@ -55,14 +55,20 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     private int queuedWriteCount;
     private boolean closed;
 
-    LeaderTerm(String leaderId, RaftMember member, long raftTerm, NodeLoop loop, ControllerMetrics metrics) {
+    LeaderTerm(
+            String leaderId,
+            String linkAddress,
+            RaftMember member,
+            long raftTerm,
+            NodeLoop loop,
+            ControllerMetrics metrics) {
         this.leaderId = leaderId;
         this.member = member;
         this.raftTerm = raftTerm;
         this.loop = loop;
         this.metrics = metrics;
         state = member.getState();
-        sessions = new SessionRegistry(this, services, state.policy());
+        sessions = new SessionRegistry(this, linkAddress, services, state.policy());
         lastWrite = sessions.getRollbackDetector().awaitFirstCheck();
     }
 

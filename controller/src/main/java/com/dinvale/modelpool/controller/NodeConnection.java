@@ -18,10 +18,6 @@ import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.api.proto.Redirect;
 import com.dinvale.modelpool.controller.service.NodeSession;
 import com.dinvale.modelpool.core.policy.ExcerptFeed;
-import com.dinvale.modelpool.transport.TlsCredentials;
-import com.dinvale.modelpool.transport.link.Link;
-import com.dinvale.modelpool.transport.link.LinkListener;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -29,13 +25,13 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The link from one worker or gateway. It becomes a session when the leader welcomes it. */
-final class NodeConnection implements NodeSession, LinkListener<NodeMessage, ControllerMessage> {
+/** One hello of a worker or gateway, and what follows it on the link. It becomes a session when the leader welcomes it. */
+final class NodeConnection implements NodeSession {
 
     private final Scheduler scheduler;
     private final Consumer<NodeConnection> helloHandler;
     private final Supplier<List<String>> controllerAddresses;
-    private @Nullable Link<ControllerMessage> link;
+    private @Nullable NodeLink link;
     private Scheduler.Timer helloTimer = () -> {};
     private @Nullable SessionRegistry registry;
     private @Nullable Consumer<Policy> policyReceiver;
@@ -56,20 +52,17 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
 
     /** {@code helloHandler} must call {@link #beginSession}, {@link #requestPolicy}, {@link #requestPromise} or {@link #redirectNode}. */
     NodeConnection(
-            Scheduler scheduler, Consumer<NodeConnection> helloHandler, Supplier<List<String>> controllerAddresses) {
+            @Nullable NodeLink link,
+            Scheduler scheduler,
+            Consumer<NodeConnection> helloHandler,
+            Supplier<List<String>> controllerAddresses) {
+        this.link = link;
         this.controllerAddresses = controllerAddresses;
         this.scheduler = scheduler;
         this.helloHandler = helloHandler;
     }
 
-    @Override
-    public void onOpened(Link<ControllerMessage> opened) {
-        link = opened;
-        helloTimer = scheduler.schedule(SESSIONS.helloTimeout().toNanos(), this::close);
-    }
-
-    @Override
-    public void onMessage(NodeMessage message, ByteBuf payload) {
+    void onMessage(NodeMessage message) {
         lastMessageNanos = scheduler.getNanos();
 
         if (message.getPolicyRevision() != policyRevision && message.getPolicyRevision() < gapEndRevision) {
@@ -96,7 +89,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
             return;
         }
         hello = message.getHello();
-        NodeRole certifiedRole = link == null ? null : TlsCredentials.findPeerRole(link.getChannel());
+        NodeRole certifiedRole = link == null ? null : link.findCertifiedRole();
         Optional<String> invalidAddress = Stream.of(
                         hello.getGateway().getLinkAddress(),
                         hello.getWorker().getLinkAddress(),
@@ -118,8 +111,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
         }
     }
 
-    @Override
-    public void onClosed(String cause) {
+    void onClosed() {
         helloTimer.cancel();
         link = null;
         if (registry != null) {
@@ -176,11 +168,17 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
         redirectNode(Redirect.newBuilder().setLeaderAddress(leaderAddress).setErrorMessage(errorMessage));
     }
 
+    /** Ends the connection. The link stays open, unless the node is refused or may have messages of a session in flight. */
     void redirectNode(Redirect.Builder redirect) {
+        redirect.setLinkKept(!isSession() && redirect.getErrorMessage().isEmpty());
         send(ControllerMessage.newBuilder()
                 .setRedirect(redirect.addAllControllerAddresses(listControllerAddresses()))
                 .build());
-        close();
+        if (link != null && redirect.getLinkKept()) {
+            link.endConnection();
+        } else {
+            close();
+        }
     }
 
     /** Sends the current policy, unless the node has it or it is in flight. */

@@ -37,6 +37,7 @@ final class SessionRegistry {
     private final Set<NodeConnection> waitingGateways = new LinkedHashSet<>();
 
     private final LeaderContext context;
+    private final String linkAddress;
     private final List<LeaderService> services;
     private final PolicyPublisher publisher;
     private final RollbackDetector rollbackDetector;
@@ -44,8 +45,10 @@ final class SessionRegistry {
     private int gatewayCount;
     private boolean batchScheduled;
 
-    SessionRegistry(LeaderContext context, List<LeaderService> services, PolicySnapshot policy) {
+    /** {@code linkAddress} is the advertised one of this controller. */
+    SessionRegistry(LeaderContext context, String linkAddress, List<LeaderService> services, PolicySnapshot policy) {
         this.context = context;
+        this.linkAddress = linkAddress;
         this.services = services;
         publisher = new PolicyPublisher(policy);
         clock = new PauseAwareClock(
@@ -92,6 +95,7 @@ final class SessionRegistry {
         connection.send(ControllerMessage.newBuilder()
                 .setWelcome(Welcome.newBuilder()
                         .setLeaderId(context.getLeaderId())
+                        .setLeaderAddress(linkAddress)
                         .setTerm(context.getTerm())
                         .setClusterId(getPolicy().getPolicy().getClusterId())
                         .addAllControllerAddresses(connection.listControllerAddresses()))

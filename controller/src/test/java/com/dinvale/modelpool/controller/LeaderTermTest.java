@@ -54,7 +54,12 @@ class LeaderTermTest {
         member = supervisor.findMember();
         waitUntil(() -> member.getLeadingTerm() != 0);
         term = new LeaderTerm(
-                "only", member, member.getLeadingTerm(), loop, new ControllerMetrics(supervisor, () -> null));
+                "only",
+                "127.0.0.1:1",
+                member,
+                member.getLeadingTerm(),
+                loop,
+                new ControllerMetrics(supervisor, () -> null));
     }
 
     @AfterEach

@@ -14,6 +14,7 @@ import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.Standby;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.transport.NodeLoop;
@@ -61,6 +62,7 @@ class NodeSessionsTest {
     private int httpPort;
     private int linkPort;
     private int dialCount;
+    private boolean standbyFirst;
     private boolean supportedRelease = true;
     private String workerAddress = HOST + ":1";
     private NodeRole role = NodeRole.GATEWAY;
@@ -193,6 +195,17 @@ class NodeSessionsTest {
     }
 
     @Test
+    void standbyLinkGetsAHeartbeatAndBecomesASession() throws Exception {
+        standbyFirst = true;
+        Node node = new Node("node", 1, "", 0);
+
+        waitUntil(() -> node.revision > 0 || node.closed);
+
+        assertThat(node.closed).isFalse();
+        assertThat(node.heartbeatCount).isPositive();
+    }
+
+    @Test
     void newSessionOfTheSameProcessReplacesTheOldOne() throws Exception {
         Node first = new Node("node", 1, "", 0);
         waitUntil(() -> first.revision > 0);
@@ -272,6 +285,11 @@ class NodeSessionsTest {
         @Override
         public void onOpened(Link<NodeMessage> link) {
             opened = true;
+            if (standbyFirst) {
+                link.send(NodeMessage.newBuilder()
+                        .setStandby(Standby.getDefaultInstance())
+                        .build());
+            }
             link.send(NodeMessage.newBuilder()
                     .setHello(hello)
                     .setPolicyRevision(revision)

@@ -11,7 +11,6 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
-import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,14 +47,12 @@ class PolicyCollectorTest {
     }
 
     private void dialCollector(NodeHello.Builder hello, Policy policy) {
-        NodeConnection connection = new NodeConnection(clock, _ -> {}, List::of);
-        connection.onMessage(
-                NodeMessage.newBuilder()
-                        .setHello(hello.setPolicyVersion(PolicyLineage.getVersion(policy)))
-                        .build(),
-                Unpooled.EMPTY_BUFFER);
+        NodeConnection connection = new NodeConnection(null, clock, _ -> {}, List::of);
+        connection.onMessage(NodeMessage.newBuilder()
+                .setHello(hello.setPolicyVersion(PolicyLineage.getVersion(policy)))
+                .build());
         if (collector.claimConnection(connection)) {
-            connection.onMessage(NodeMessage.newBuilder().setPolicy(policy).build(), Unpooled.EMPTY_BUFFER);
+            connection.onMessage(NodeMessage.newBuilder().setPolicy(policy).build());
         }
     }
 }

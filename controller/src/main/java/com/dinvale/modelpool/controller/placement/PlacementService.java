@@ -33,6 +33,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,7 @@ public final class PlacementService implements LeaderService {
     private final LeaderContext context;
     private final StateWriter writer;
     private final PlacementMetrics metrics;
+    private final LongSupplier receiveLagNanos;
     private final LeaderCore core;
     private final Planner planner;
     private final Scheduler.Timer summaryTimer;
@@ -52,7 +54,10 @@ public final class PlacementService implements LeaderService {
     private final Map<String, NodeSession> sessionsById = new HashMap<>();
     private final Map<String, Integer> schemaVersionsByGateway = new ConcurrentHashMap<>();
 
-    public PlacementService(LeaderContext context, StateWriter writer, PlacementMetrics metrics) {
+    /** {@code receiveLagNanos} is as {@link LeaderHost#getReceiveLagNanos}. */
+    public PlacementService(
+            LeaderContext context, StateWriter writer, PlacementMetrics metrics, LongSupplier receiveLagNanos) {
+        this.receiveLagNanos = receiveLagNanos;
         this.context = context;
         this.writer = writer;
         this.metrics = metrics;
@@ -211,6 +216,11 @@ public final class PlacementService implements LeaderService {
             return command == null || verdicts.isEmpty()
                     ? command
                     : command.setHistory(Commands.createHistoryEntry(Author.SYSTEM, verdicts));
+        }
+
+        @Override
+        public long getReceiveLagNanos() {
+            return receiveLagNanos.getAsLong();
         }
 
         @Override

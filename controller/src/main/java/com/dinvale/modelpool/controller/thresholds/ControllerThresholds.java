@@ -16,7 +16,8 @@ public final class ControllerThresholds {
             /* batchCount= */ 16,
             /* minBatchSize= */ 24,
             /* batchInterval= */ Duration.ofMillis(20),
-            /* retainedPolicyCount= */ 16);
+            /* retainedPolicyCount= */ 16,
+            /* maxQueuedBytes= */ 16 << 20);
     public static final Raft RAFT = new Raft(
             /* leadershipCheckPeriod= */ Duration.ofMillis(20),
             /* electionTimeout= */ Duration.ofSeconds(1),
@@ -68,6 +69,7 @@ public final class ControllerThresholds {
      * @param minBatchSize a small pool needs fewer batches
      * @param batchInterval the time between two batches
      * @param retainedPolicyCount a gateway that is further behind gets the whole policy instead of a difference
+     * @param maxQueuedBytes bounds the encoded size of the received messages that wait for the event loop
      */
     public record Sessions(
             Duration tickPeriod,
@@ -81,7 +83,8 @@ public final class ControllerThresholds {
             int batchCount,
             int minBatchSize,
             Duration batchInterval,
-            int retainedPolicyCount) {}
+            int retainedPolicyCount,
+            int maxQueuedBytes) {}
 
     /**
      * The Raft member and its links to the other controllers.

@@ -59,6 +59,7 @@ public final class GatewayCore<P> {
     private final SlowGatewayDetector slowDetector;
     private final GatewayCoordinator coordinator;
     private final LinkProber linkProber;
+    private final LeaderDirectory leaderDirectory = new LeaderDirectory();
     private final WorkerSilence workerSilence = new WorkerSilence();
 
     /**
@@ -133,6 +134,12 @@ public final class GatewayCore<P> {
             router.applyBlockedModels(message.getBlockedModels());
         } else if (message.hasModelRoutings()) {
             router.applyRoutings(message.getModelRoutings());
+        } else if (message.hasWorkerDirectory()) {
+            leaderDirectory.applyChanges(message.getWorkerDirectory());
+        } else if (message.hasAppliedRevision()) {
+            router.confirmRevision(
+                    message.getAppliedRevision().getRevision(),
+                    leaderDirectory.createAppliedFilter(message.getAppliedRevision()));
         }
     }
 

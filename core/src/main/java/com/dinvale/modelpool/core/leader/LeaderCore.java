@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.leader;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.AppliedRevision;
 import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.ModelRouting;
@@ -14,8 +15,10 @@ import com.dinvale.modelpool.core.placement.Planner;
 import com.dinvale.modelpool.core.rollout.RolloutCommands;
 import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import com.dinvale.modelpool.core.transfer.Tracker;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -26,6 +29,9 @@ import java.util.random.RandomGenerator;
 public final class LeaderCore implements AutoCloseable {
     /** Workers that start together share one message and one log entry. */
     private static final long DIRECTORY_PERIOD_NANOS = 100_000_000;
+    /** A revision has reached the connected workers after this many of those periods, and no gateway has relayed it yet. */
+    private static final int DISTRIBUTION_PERIOD_COUNT = 5;
+
     /** Gateways forget a list of blocked models after three of these periods. */
     private static final long REPEAT_PERIOD_NANOS = 1_000_000_000;
     /** Bounds the state where every restart brings a new worker id. */
@@ -44,6 +50,12 @@ public final class LeaderCore implements AutoCloseable {
     private final WorkerRegistry registry;
     private final Set<String> gatewayIds = new LinkedHashSet<>();
     private final List<Scheduler.Timer> timers;
+
+    /** The policy's revision at the end of each recent directory period, oldest first. */
+    private final Queue<Long> recentRevisions = new ArrayDeque<>();
+
+    private long revision;
+    private long reportedRevision;
     private BlockedModels blockedModels = BlockedModels.getDefaultInstance();
     private boolean committing;
     private long nextCommitNanos;
@@ -64,7 +76,9 @@ public final class LeaderCore implements AutoCloseable {
         this.host = host;
         nextCommitNanos = scheduler.getNanos();
         initialRevision = policy.getRevision();
-        planner = new Planner(scheduler, term, host::sendAssignment);
+        revision = initialRevision;
+        reportedRevision = initialRevision;
+        planner = new Planner(scheduler, host::getReceiveLagNanos, term, host::sendAssignment);
         planner.setExpectedWorkerCount(knownWorkers.size());
         planner.applyPolicy(policy);
         tracker = new Tracker(scheduler, random);
@@ -82,7 +96,8 @@ public final class LeaderCore implements AutoCloseable {
 
     /** Receives each committed policy, with any unmigrated rollout records, once it has been sent to the nodes. */
     public void applyPolicy(PolicySnapshot policy) {
-        revisionPending &= policy.getRevision() <= initialRevision;
+        revision = policy.getRevision();
+        revisionPending &= revision <= initialRevision;
         if (RolloutCommands.getLastEditedRevision(policy.getPolicy()) > initialRevision) {
             // The loads of an acknowledged change must not wait for the worker directory.
             planner.setExpectedWorkerCount(0);
@@ -219,6 +234,22 @@ public final class LeaderCore implements AutoCloseable {
         if (changes != null) {
             sendToGateways(ControllerMessage.newBuilder().setWorkerDirectory(changes));
             host.commitWorkerChanges(changes);
+        }
+        recentRevisions.add(revision);
+        if (recentRevisions.size() > DISTRIBUTION_PERIOD_COUNT) {
+            publishAppliedRevision(recentRevisions.remove());
+        }
+    }
+
+    /** Tells the gateways which workers need {@code distributed} relayed. They must have the current directory. */
+    private void publishAppliedRevision(long distributed) {
+        if (distributed > reportedRevision) {
+            reportedRevision = distributed;
+            sendToGateways(ControllerMessage.newBuilder()
+                    .setAppliedRevision(AppliedRevision.newBuilder()
+                            .setRevision(distributed)
+                            .addAllLaggingWorkerIds(registry.selectIds(
+                                    id -> !planner.getWorkers().hasAppliedRevision(id, distributed)))));
         }
     }
 

@@ -30,6 +30,11 @@ public interface LeaderHost {
      */
     void commitRollouts(List<RolloutProposal> proposals, Runnable onEnded);
 
+    /** Returns for how long the nodes' messages have not been read. That time does not count as a worker's silence. */
+    default long getReceiveLagNanos() {
+        return 0;
+    }
+
     /** Runs one planning round; a host may time it. */
     default void runRound(Runnable round) {
         round.run();

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,14 @@ final class WorkerRegistry {
     }
 
     WorkerDirectory createDirectory() {
-        return WorkerDirectory.newBuilder().addAllAdded(addressesById.values()).build();
+        return WorkerDirectory.newBuilder()
+                .addAllAdded(addressesById.values())
+                .setComplete(true)
+                .build();
+    }
+
+    List<String> selectIds(Predicate<String> filter) {
+        return addressesById.keySet().stream().filter(filter).toList();
     }
 
     /** Returns the changes since the previous call, or null if there are none. */

@@ -38,6 +38,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,9 +73,10 @@ public final class Planner {
     private long lastDiscoveryNanos;
     private int expectedWorkerCount;
 
-    /** {@code output} sends an assignment to the worker with that id, after the policy that it relies on. */
-    public Planner(Scheduler scheduler, long term, BiConsumer<String, Assignment> output) {
-        livenessClock = new PauseAwareClock(scheduler::getNanos, 2 * ROUND_NANOS);
+    /** {@code output} sends an assignment to the worker with that id, after the policy that it relies on. {@code receiveLagNanos} is the time for which no message has been read. */
+    public Planner(
+            Scheduler scheduler, LongSupplier receiveLagNanos, long term, BiConsumer<String, Assignment> output) {
+        livenessClock = new PauseAwareClock(() -> scheduler.getNanos() - receiveLagNanos.getAsLong(), 2 * ROUND_NANOS);
         state = new ClusterState(scheduler);
         events = new EventLog(scheduler);
         writer = new StateWriter(state, events, term, output);

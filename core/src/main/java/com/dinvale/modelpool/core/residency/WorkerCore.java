@@ -48,7 +48,6 @@ public final class WorkerCore<P> {
     private final Map<String, ModelRouting> routingsByModel = new TreeMap<>();
     private PolicySnapshot policy = PolicySnapshot.NONE;
     private WorkerReport lastReport = WorkerReport.getDefaultInstance();
-    private boolean hasLeader;
     private boolean shortOfCpu;
     private long assignmentRevision;
     private long assignmentTerm;
@@ -66,7 +65,7 @@ public final class WorkerCore<P> {
         this.leader = leader;
         prefetches = new Prefetches(host);
         slots = new SlotScheduler<>(scheduler, spec.getSlotCount());
-        endpoint = new DispatchEndpoint<>(scheduler, slots, payloads, this::getPolicy, this::applyRelayedExcerpt);
+        endpoint = new DispatchEndpoint<>(scheduler, slots, payloads, this::getPolicy, this::applyPolicyExcerpt);
         residency = new Residency<>(spec, scheduler, slots, host, new Residency.Listener() {
             @Override
             public void onFailure(ReplicaFailure failure) {
@@ -137,13 +136,6 @@ public final class WorkerCore<P> {
         }
     }
 
-    /** With a leader, a relay is not needed, and may come from a gateway of a copy of this cluster. */
-    private void applyRelayedExcerpt(PolicyExcerpt excerpt) {
-        if (!hasLeader) {
-            applyPolicyExcerpt(excerpt);
-        }
-    }
-
     public void applyAssignment(Assignment assignment) {
         if (assignment.getPolicyRevision() > assignmentRevision
                 || assignment.getTerm() > assignmentTerm
@@ -163,12 +155,12 @@ public final class WorkerCore<P> {
 
     /** Sends the whole state to a leader whose session has just begun. */
     public void onLeaderWelcome() {
-        hasLeader = true;
+        endpoint.setHasLeader(true);
         sendReport(createReport());
     }
 
     public void onLeaderLost() {
-        hasLeader = false;
+        endpoint.setHasLeader(false);
     }
 
     /** Asks the leader to move the replicas elsewhere, and rejects further loads. */

@@ -12,11 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends policy excerpts to one worker while its revision stays behind this gateway's, as when it cannot reach a controller. */
 final class PolicyRelay {
-    private static final long RESEND_INTERVAL_NANOS = 3 * THRESHOLDS.relayDelayNanos();
+    private static final long RESEND_INTERVAL_NANOS = 3 * THRESHOLDS.relayDelayNanos() / 2;
 
     private final RoutingContext context;
     private final WorkerSession<?> session;
     private ReplicaTable table = ReplicaTable.getDefaultInstance();
+    private long workerRevision;
+
+    /** The gateway's revision when the timer started. During rapid changes, a worker never has the newest. */
+    private long awaitedRevision;
+
     private Scheduler.@Nullable Timer timer;
 
     PolicyRelay(RoutingContext context, WorkerSession<?> session) {
@@ -24,20 +29,29 @@ final class PolicyRelay {
         this.session = session;
     }
 
-    /** Must follow every change of the policy or of the worker's table, which is null if it must get no policy. */
+    /** The leader reports that the worker has applied {@code revision}. */
+    void confirmRevision(long revision) {
+        workerRevision = Math.max(workerRevision, revision);
+    }
+
+    /** Must follow that, and every change of the policy or of the worker's table, which is null if it must get no policy. */
     void checkTable(@Nullable ReplicaTable current) {
-        if (current != null && current.getPolicyRevision() < context.getPolicy().getRevision()) {
+        if (current != null) {
             table = current;
-            if (timer == null) {
-                // With jitter, the first gateway's excerpt makes those of the others unnecessary.
-                long spreadNanos = (long) ((double) RESEND_INTERVAL_NANOS
-                        * context.getSurplusGatewayShare()
-                        * context.random.nextDouble());
-                timer = context.scheduler.schedule(THRESHOLDS.relayDelayNanos() + spreadNanos, this::sendExcerpt);
-            }
-        } else if (timer != null) {
+            confirmRevision(current.getPolicyRevision());
+        }
+        if (timer != null && (current == null || workerRevision >= awaitedRevision)) {
             timer.cancel();
             timer = null;
+        }
+        if (timer == null
+                && current != null
+                && workerRevision < context.getPolicy().getRevision()) {
+            awaitedRevision = context.getPolicy().getRevision();
+            // With jitter, the first gateway's excerpt makes those of the others unnecessary.
+            long spreadNanos = (long)
+                    ((double) RESEND_INTERVAL_NANOS * context.getSurplusGatewayShare() * context.random.nextDouble());
+            timer = context.scheduler.schedule(THRESHOLDS.relayDelayNanos() + spreadNanos, this::sendExcerpt);
         }
     }
 

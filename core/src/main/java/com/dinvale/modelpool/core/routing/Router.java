@@ -25,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -148,6 +149,11 @@ public final class Router<P> {
             workers.forEach(worker -> worker.addLinkedWorker(report));
             shared.host().reportDemand(report.build());
         }
+    }
+
+    /** The workers whose ids pass {@code workerFilter} have applied {@code revision}, so it is not relayed to them. */
+    public void confirmRevision(long revision, Predicate<String> workerFilter) {
+        workers.forEach(connection -> connection.confirmRevision(revision, workerFilter));
     }
 
     /** Stops requests from waiting for the models in {@code blocked}, and lets them wait for all others. */

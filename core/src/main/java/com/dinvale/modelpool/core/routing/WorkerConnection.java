@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The router's end of one open link to a worker. It keeps the routes' replicas equal to the worker's replica table. */
@@ -173,6 +174,13 @@ public final class WorkerConnection<P> {
             updateReplicas();
         }
         relay.checkTable(getOwnTable());
+    }
+
+    void confirmRevision(long revision, Predicate<String> workerFilter) {
+        if (workerFilter.test(workerId)) {
+            relay.confirmRevision(revision);
+            relay.checkTable(getOwnTable());
+        }
     }
 
     /** Returns the worker's table, or null if there is none or its policy is another cluster's. */

@@ -42,6 +42,7 @@ public final class DispatchEndpoint<P> {
     private final Map<Completed.Status, AtomicLong> completionCounts = createCounters(Completed.Status.class);
     private final CpuPressure cpuPressure = new CpuPressure();
     private ReplicaTable table = ReplicaTable.getDefaultInstance();
+    private boolean hasLeader;
     private long totalServiceNanos;
     private long totalQueueNanos;
 
@@ -96,9 +97,15 @@ public final class DispatchEndpoint<P> {
         return sessions.size();
     }
 
+    /** A leader reports this worker's revision to the gateways. A relay is then not needed, and may come from a copy of the cluster. */
+    public void setHasLeader(boolean next) {
+        hasLeader = next;
+    }
+
     /** Sends {@code next} to every gateway, unless they would route by it exactly as by the previous table. */
     public void publishTable(ReplicaTable next) {
-        boolean changed = !selectRoutingFields(next).equals(selectRoutingFields(table));
+        boolean changed = !selectRoutingFields(next).equals(selectRoutingFields(table))
+                || (!hasLeader && next.getPolicyRevision() != table.getPolicyRevision());
         table = next;
         if (changed) {
             sessions.forEach(Session::sendTable);
@@ -107,7 +114,7 @@ public final class DispatchEndpoint<P> {
 
     /** A gateway reads a replica's measurements only when it first sees it, and treats all phases of a load alike. */
     private static ReplicaTable selectRoutingFields(ReplicaTable source) {
-        ReplicaTable.Builder selected = source.toBuilder().clearReplicas();
+        ReplicaTable.Builder selected = source.toBuilder().clearPolicyRevision().clearReplicas();
         for (ReplicaStatus replica : source.getReplicasList()) {
             if (replica.getState() != ReplicaState.DRAINING) {
                 selected.addReplicas(replica.toBuilder()
@@ -146,6 +153,7 @@ public final class DispatchEndpoint<P> {
         private final GatewayOutput<P> output;
         private final Map<Long, SessionAttempt> attempts = new LinkedHashMap<>();
         private long channelId;
+        private long sentRevision;
         private boolean closed;
 
         private Session(GatewayOutput<P> output) {
@@ -167,7 +175,7 @@ public final class DispatchEndpoint<P> {
                     }
                 }
                 case PROBE -> onProbe(message.getProbe(), message.getChannelId());
-                case POLICY_EXCERPT -> policyRelay.accept(message.getPolicyExcerpt());
+                case POLICY_EXCERPT -> onExcerpt(message.getPolicyExcerpt());
                 default -> {}
             }
         }
@@ -249,7 +257,17 @@ public final class DispatchEndpoint<P> {
             sendMessage(WorkerMessage.newBuilder().setRefused(refused.setAttemptId(dispatch.getAttemptId())), null);
         }
 
+        private void onExcerpt(PolicyExcerpt excerpt) {
+            if (!hasLeader) {
+                policyRelay.accept(excerpt);
+            }
+            if (sentRevision != table.getPolicyRevision()) {
+                sendTable();
+            }
+        }
+
         private void sendTable() {
+            sentRevision = table.getPolicyRevision();
             sendMessage(
                     WorkerMessage.newBuilder().setReplicaTable(table.toBuilder().setStartNanos(startNanos)), null);
         }

@@ -119,6 +119,9 @@ final class SimulatedPool {
     int prefetchCount;
     int evictionCount;
 
+    Consumer<ControllerMessage> gatewayMessageListener = _ -> {};
+    LongSupplier receiveLagNanos = () -> 0;
+
     /** Runs each planning round. */
     Consumer<Runnable> roundRunner = Runnable::run;
 
@@ -254,9 +257,15 @@ final class SimulatedPool {
     private final class Host implements LeaderHost {
         @Override
         public void sendMessage(String nodeId, ControllerMessage message) {
-            gateways.stream()
-                    .filter(gateway -> gateway.id.equals(nodeId))
-                    .forEach(gateway -> gateway.receiveMessage(message));
+            gateways.stream().filter(gateway -> gateway.id.equals(nodeId)).forEach(gateway -> {
+                gatewayMessageListener.accept(message);
+                gateway.receiveMessage(message);
+            });
+        }
+
+        @Override
+        public long getReceiveLagNanos() {
+            return receiveLagNanos.getAsLong();
         }
 
         @Override

@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.api.proto.WorkerReport;
@@ -100,6 +101,23 @@ class PolicyExcerptTest {
         worker.core.onLeaderLost();
         worker.session.onMessage(relay, null);
         assertThat(worker.core.getPolicy().getRevision()).isEqualTo(6);
+    }
+
+    @Test
+    void revisionFromTheLeaderReachesOnlyAGatewayThatRelaysIt() {
+        assignModel("first", createPolicy("cluster", 5, "first"));
+        worker.core.onLeaderWelcome();
+        worker.messages.clear();
+        PolicyExcerpt excerpt = createPolicy("cluster", 6, "first").createExcerpt(List.of("first"));
+
+        worker.core.applyPolicyExcerpt(excerpt);
+        assertThat(worker.messages).isEmpty();
+
+        worker.session.onMessage(
+                GatewayMessage.newBuilder().setPolicyExcerpt(excerpt).build(), null);
+        assertThat(worker.messages)
+                .extracting(message -> message.getReplicaTable().getPolicyRevision())
+                .containsExactly(6L);
     }
 
     @Test

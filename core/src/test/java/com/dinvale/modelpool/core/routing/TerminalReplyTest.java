@@ -185,6 +185,25 @@ class TerminalReplyTest {
     }
 
     @Test
+    void policyIsNotRelayedToAWorkerThatTheLeaderConfirmsDuringRapidChanges() {
+        startModel(20);
+        Worker confirmed = pool.workers.getFirst();
+        confirmed.stalePolicy = pool.policy;
+
+        for (int index = 0; index < 50; index++) {
+            pool.changePolicy(policy -> policy);
+            long revision = pool.policy.getRevision();
+            pool.clock.schedule(
+                    6 * SECOND / 10,
+                    () -> pool.gateways.forEach(gateway -> gateway.router.confirmRevision(revision, _ -> true)));
+            pool.clock.advanceBy(SECOND / 10);
+        }
+        pool.clock.advanceBy(5 * SECOND);
+
+        assertThat(confirmed.relayedPolicies).isEmpty();
+    }
+
+    @Test
     void invalidInputIsNotRetried() {
         ModelProcess process = startModel(20);
         process.status = Completed.Status.INVALID_INPUT;

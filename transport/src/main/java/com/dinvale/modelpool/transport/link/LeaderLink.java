@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * leader is silent. Confined to the transport's event loop.
  *
  * <p>A slow dial stays open while other controllers are tried, and the first welcome wins. Dialing a busy leader again
- * would repeat the handshake, at the end of its queue (journal/bugs/handshakes-stall-new-leader.md).
+ * would repeat the handshake, at the end of its queue (journal/bugs/handshakes-stall-new-leader.md). The search
+ * uses the {@link StandbyLinks} where it can.
  */
 public final class LeaderLink implements AutoCloseable {
     public static final long HEARTBEAT_NANOS = 250_000_000;
@@ -41,6 +42,9 @@ public final class LeaderLink implements AutoCloseable {
     private static final long HELLO_TIMEOUT_NANOS = 10_000_000_000L;
 
     private static final long SILENCE_TIMEOUT_NANOS = 3 * LEADER_HEARTBEAT_NANOS + HEARTBEAT_NANOS;
+    /** An election has ended by then. Until then, a search dials no other name of a controller to which it has a link. */
+    private static final long ELECTION_NANOS = 2 * SILENCE_TIMEOUT_NANOS;
+
     private static final long REDIRECT_DELAY_NANOS = 20_000_000;
 
     /** The leader gives a worker up 100 ms after its link has closed, so the first dial is sooner. */
@@ -99,6 +103,7 @@ public final class LeaderLink implements AutoCloseable {
     private final Transport transport;
     private final List<Address> configuredControllers;
     private final Listener listener;
+    private final StandbyLinks standbyLinks;
     private final PauseAwareClock clock;
     private final Scheduler.Timer ticker;
     /** The sessions that have not ended. A welcomed one is the only one. */
@@ -117,15 +122,22 @@ public final class LeaderLink implements AutoCloseable {
     private int failedDialCount;
 
     private int backoffExponent;
+    private long electionEndNanos;
     private boolean closed;
 
     public LeaderLink(Transport transport, List<Address> controllers, Listener listener) {
+        this(transport, controllers, listener, StandbyLinks.PERIOD_NANOS);
+    }
+
+    LeaderLink(Transport transport, List<Address> controllers, Listener listener, long standbyPeriodNanos) {
         this.transport = transport;
+        standbyLinks = new StandbyLinks(transport, standbyPeriodNanos);
         configuredControllers = List.copyOf(controllers);
         this.controllers = configuredControllers;
         this.listener = listener;
         controllerIndex = ThreadLocalRandom.current().nextInt(controllers.size());
         clock = new PauseAwareClock(transport.getLoop()::getNanos, HEARTBEAT_NANOS);
+        electionEndNanos = clock.getNanos();
         ticker = transport.getLoop().scheduleRepeating(HEARTBEAT_NANOS, this::onTick);
         dialController(null);
     }
@@ -155,6 +167,7 @@ public final class LeaderLink implements AutoCloseable {
     public void close() {
         closed = true;
         ticker.cancel();
+        standbyLinks.close();
         List.copyOf(sessionsByAddress.values()).forEach(open -> open.endSession(null, "this node is stopping"));
     }
 
@@ -162,8 +175,7 @@ public final class LeaderLink implements AutoCloseable {
         if (closed) {
             return;
         }
-        controllerIndex = (controllerIndex + (leader == null ? 1 : 0)) % controllers.size();
-        Address address = leader != null ? leader : controllers.get(controllerIndex);
+        Address address = leader != null ? leader : selectNextController();
         Session slow = sessionsByAddress.get(address);
         if (slow != null) {
             session = slow;
@@ -174,8 +186,17 @@ public final class LeaderLink implements AutoCloseable {
             Session dialed = new Session(address);
             session = dialed;
             sessionsByAddress.put(address, dialed);
-            LinkProtocol.createControl().dial(transport, address, dialed);
+            dialed.connection = standbyLinks.takeLink(address, dialed);
         }
+    }
+
+    private Address selectNextController() {
+        boolean skipDials =
+                clock.getNanos() - electionEndNanos < 0 && controllers.stream().anyMatch(standbyLinks::hasOpenLink);
+        do {
+            controllerIndex = (controllerIndex + 1) % controllers.size();
+        } while (skipDials && !standbyLinks.hasOpenLink(controllers.get(controllerIndex)));
+        return controllers.get(controllerIndex);
     }
 
     private void recordMembers(List<String> addresses) {
@@ -194,10 +215,16 @@ public final class LeaderLink implements AutoCloseable {
 
     private final class Session implements LinkListener<ControllerMessage, NodeMessage> {
         private final Address address;
+
+        /** A standby link may have died unnoticed, and a new one is quicker than TCP's retransmission backoff. */
+        private final boolean reused;
+
+        private StandbyLinks.@Nullable Connection connection;
         private @Nullable Link<NodeMessage> link;
         private boolean welcomed;
         private Welcome welcome = Welcome.getDefaultInstance();
         private boolean handshakeFailed;
+        private boolean linkKept;
         private boolean ended;
         private long helloRevision;
         private long heardNanos = clock.getNanos();
@@ -205,6 +232,7 @@ public final class LeaderLink implements AutoCloseable {
 
         Session(Address address) {
             this.address = address;
+            reused = standbyLinks.hasOpenLink(address);
         }
 
         long getSilenceNanos() {
@@ -212,7 +240,8 @@ public final class LeaderLink implements AutoCloseable {
         }
 
         void checkSilence() {
-            if (link != null && getSilenceNanos() > (welcomed ? SILENCE_TIMEOUT_NANOS : HELLO_TIMEOUT_NANOS)) {
+            if (link != null
+                    && getSilenceNanos() > (welcomed || reused ? SILENCE_TIMEOUT_NANOS : HELLO_TIMEOUT_NANOS)) {
                 endSession(null, "the controller is silent");
             } else if (!welcomed && getSilenceNanos() > timeoutNanos) {
                 scheduleNextDial(null, "the controller is silent");
@@ -259,6 +288,11 @@ public final class LeaderLink implements AutoCloseable {
             failedDialCount = 0;
             backoffExponent = 0;
             recordMembers(welcome.getControllerAddressesList());
+            standbyLinks.setFollowers(welcome.getControllerAddressesList().stream()
+                    .filter(member ->
+                            !welcome.getLeaderAddress().isEmpty() && !member.equals(welcome.getLeaderAddress()))
+                    .map(Address::parseAddress)
+                    .toList());
             LOG.info("connected to leader {} in term {}", welcome.getLeaderId(), welcome.getTerm());
             listener.onWelcome(welcome);
         }
@@ -304,6 +338,7 @@ public final class LeaderLink implements AutoCloseable {
                 recordMembers(redirect.getControllerAddressesList());
             }
             String leader = redirect.getLeaderAddress();
+            linkKept = redirect.getLinkKept();
             endSession(leader.isEmpty() ? null : Address.parseAddress(leader), "redirected");
         }
 
@@ -323,11 +358,14 @@ public final class LeaderLink implements AutoCloseable {
             }
             ended = true;
             sessionsByAddress.remove(address);
-            if (link != null) {
+            if (linkKept && connection != null) {
+                connection.releaseLink();
+            } else if (link != null) {
                 link.close();
             }
             scheduleNextDial(leader, cause);
             if (welcomed) {
+                electionEndNanos = clock.getNanos() + ELECTION_NANOS;
                 LOG.warn("lost the leader: {}", cause);
                 listener.onLeaderLost();
             }

@@ -65,6 +65,12 @@ public final class WorkerTracker {
         return assignments.isBehind(report);
     }
 
+    /** Returns whether the worker's current process has reported {@code revision} or a later one. */
+    public boolean hasAppliedRevision(String id, long revision) {
+        WorkerState worker = findWorker(id);
+        return worker != null && worker.isAssignable() && worker.getPolicyRevision() >= revision;
+    }
+
     private @Nullable WorkerState findWorker(String id) {
         Occupancy occupancy = state.findOccupancy(id);
         return occupancy == null ? null : occupancy.getWorker();

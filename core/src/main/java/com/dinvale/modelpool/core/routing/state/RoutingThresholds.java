@@ -54,7 +54,7 @@ package com.dinvale.modelpool.core.routing.state;
  * @param backlogLifetimeServices service times for which another gateway is assumed to keep refilling a slot
  * @param pollNanos between dispatches of waiting requests that no reply has triggered
  * @param reportIntervalNanos between demand reports, which bounds the leader's reaction time
- * @param relayDelayNanos before a policy is relayed to a worker; the leader's own push arrives sooner
+ * @param relayDelayNanos before a policy is relayed to a worker; the leader reports sooner which workers have it
  */
 public record RoutingThresholds(
         long timerSlackNanos,
@@ -164,5 +164,5 @@ public record RoutingThresholds(
             /* backlogLifetimeServices= */ 8,
             /* pollNanos= */ 5 * MILLISECOND,
             /* reportIntervalNanos= */ 50 * MILLISECOND,
-            /* relayDelayNanos= */ 500 * MILLISECOND);
+            /* relayDelayNanos= */ 1000 * MILLISECOND);
 }
