@@ -8,14 +8,18 @@ nodes of another release. Exits with 0 whenever the run has produced a report; t
 """
 
 import json
+import re
 import subprocess
 import sys
 import tempfile
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 MODELPOOL = Path(__file__).resolve().parents[2] / "bin" / "modelpool"
 MAX_SERIES_LENGTH = 100
+LOAD_PATTERN = re.compile(r'"time":"([^"]+)".*replica of (\S+) is ready after (\d+) ms: \D+(\d+)\D+(\d+)\D+(\d+)')
+LOAD_PHASES = ("ready", "memory", "process", "artifact")
 SUMMARY_PREFIXES = ("start-up ", "prefetch ", "proxies ", "cpu ", "ERROR ")
 
 
@@ -46,6 +50,29 @@ def print_timeline(report: dict[str, Any]) -> None:
         print(f"{name} missed:", format_nonzero(missed_counts))
 
 
+def format_quantiles(values: list[float]) -> str:
+    return "/".join(f"{sorted(values)[int(share * (len(values) - 1))]:.0f}" for share in (0.5, 0.9, 1))
+
+
+def print_loads(log_directory: Path, model: str) -> None:
+    """Describes the loads of the model's busiest 10 s. Each phase counts from the assignment of its replica."""
+    loads = sorted(
+        (datetime.fromisoformat(match[1]).timestamp() * 1000 - int(match[3]), *map(float, match.groups()[2:]))
+        for log in log_directory.glob("worker-*.log")
+        for match in LOAD_PATTERN.finditer(log.read_text())
+        if match[2] == model
+    )
+    windows = ([load for load in loads if 0 <= load[0] - first[0] < 10_000] for first in loads)
+    burst = max(windows, key=len, default=[])
+    if burst:
+        phases = (
+            f"{name} {format_quantiles([load[index] for load in burst])}" for index, name in enumerate(LOAD_PHASES, 1)
+        )
+        spare_count = sum(load[2] == load[3] for load in burst)
+        assigned = format_quantiles([load[0] - burst[0][0] for load in burst])
+        print(f"{len(burst)} loads, {spare_count} with a spare; p50/p90/max ms: assigned {assigned}", *phases, sep=", ")
+
+
 def main() -> None:
     if len(sys.argv) < 2:
         sys.exit(__doc__)
@@ -59,7 +86,10 @@ def main() -> None:
         page = next((line.removeprefix("Report: ") for line in lines if line.startswith("Report: ")), None)
         if page is None:
             sys.exit(f"{run.stdout}\nmodelpool bench exited with status {run.returncode} and wrote no report")
-        print_timeline(json.loads(Path(page).with_name("report.json").read_text()))
+        report = json.loads(Path(page).with_name("report.json").read_text())
+        print_timeline(report)
+        for surge in report["surges"][:1]:
+            print_loads(Path(page).with_name("logs"), surge["model"])
         print(*(line[:200] for line in lines if line.startswith(SUMMARY_PREFIXES) or "VIOLATED" in line), sep="\n")
         print(lines[-1])
 

@@ -230,7 +230,7 @@ public final class SyntheticNodes {
         }
 
         @Override
-        public void prefetchArtifact(ApprovedArtifact artifact) {
+        public void prefetchArtifact(ModelPolicy model, ApprovedArtifact artifact) {
             fetchArtifact(artifact.getDigest(), true, () -> {});
         }
 

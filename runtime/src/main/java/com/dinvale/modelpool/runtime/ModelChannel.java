@@ -39,8 +39,8 @@ final class ModelChannel implements AutoCloseable {
     /** A frame, whose body is valid until the next read. */
     record Frame(byte kind, ByteBuffer body) {}
 
-    ModelChannel(long launchId, int threadIndex, int threadId) throws IOException {
-        socket = SocketChannel.open(UnixDomainSocketAddress.of(ModelProtocol.SOCKET_NAME));
+    ModelChannel(String socketName, long launchId, int threadIndex, int threadId) throws IOException {
+        socket = SocketChannel.open(UnixDomainSocketAddress.of(socketName));
         startFrame(0, ModelProtocol.HELLO, 16)
                 .putLong(launchId)
                 .putInt(threadIndex)

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A model process: one replica, with a thread for each slot of its worker. It exits when its control connection closes. */
@@ -34,7 +35,7 @@ public final class ModelMain {
         this.launchId = launchId;
     }
 
-    /** Arguments: the runtime, the launch id, the worker's slot count and its process id. */
+    /** Arguments: the runtime, the launch id, the worker's slot count, its process id, and {@code spare} for one that should warm up. */
     public static void main(String[] arguments) throws IOException {
         Linux.setParentDeathSignal(Linux.SIGKILL);
         if (Linux.getParentPid() != Integer.parseInt(arguments[3])) {
@@ -42,8 +43,13 @@ public final class ModelMain {
         }
         ModelMain process = new ModelMain(ModelRuntime.parseName(arguments[0]), Long.parseLong(arguments[1]));
         process.runtime.initializeRuntime();
+        if (arguments.length > 4) {
+            SpareWarmUp.runRequests(
+                    process.launchId, (socketName, trial) -> process.serveRequests(socketName, 0, () -> trial));
+        }
         // The first connection initializes classes, which the request threads would otherwise race to do.
-        ModelChannel control = new ModelChannel(process.launchId, ModelProtocol.CONTROL_INDEX, ThreadIds.getCurrent());
+        ModelChannel control = new ModelChannel(
+                ModelProtocol.SOCKET_NAME, process.launchId, ModelProtocol.CONTROL_INDEX, ThreadIds.getCurrent());
         ReplicaExit.setControlChannel(control);
         while (process.threadCount < Integer.parseInt(arguments[2])) {
             process.startRequestThread();
@@ -59,7 +65,10 @@ public final class ModelMain {
 
     private void startRequestThread() {
         int index = threadCount++;
-        Thread.ofPlatform().name("slot-" + index).daemon().start(() -> serveRequests(index));
+        Thread.ofPlatform()
+                .name("slot-" + index)
+                .daemon()
+                .start(() -> serveRequests(ModelProtocol.SOCKET_NAME, index, () -> Objects.requireNonNull(runner)));
     }
 
     private void serveControlFrame(ModelChannel channel, ModelChannel.Frame frame) throws IOException {
@@ -98,14 +107,14 @@ public final class ModelMain {
     }
 
     @SuppressWarnings("CatchAndPrintStackTrace") // Standard error is the worker's log.
-    private void serveRequests(int threadIndex) {
+    private void serveRequests(String socketName, int threadIndex, Supplier<BatchRunner> runnerSupplier) {
         try {
             int threadId = ThreadIds.getCurrent();
             RequestControl control = new RequestControl(threadId);
             controlsByThreadId.put(threadId, control);
-            try (ModelChannel channel = new ModelChannel(launchId, threadIndex, threadId);
+            try (ModelChannel channel = new ModelChannel(socketName, launchId, threadIndex, threadId);
                     RequestMeter meter = new RequestMeter(threadId)) {
-                new RequestLoop(channel, control, meter, () -> Objects.requireNonNull(runner)).serveBatches();
+                new RequestLoop(channel, control, meter, runnerSupplier).serveBatches();
             }
         } catch (IOException expected) {
             // The worker has closed the connection.

@@ -133,7 +133,7 @@ final class WorkerNode extends Node {
         }
 
         @Override
-        public void prefetchArtifact(ApprovedArtifact artifact) {
+        public void prefetchArtifact(ModelPolicy model, ApprovedArtifact artifact) {
             fetchArtifact(artifact.getDigest(), _ -> {});
         }
 

@@ -3,7 +3,6 @@ package com.dinvale.modelpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.NodeRole;
-import com.dinvale.modelpool.launcher.ClusterNode;
 import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.launcher.Posix;
 import java.net.http.HttpResponse;
@@ -64,7 +63,7 @@ class RoutingFaultsTest {
         TestCluster.waitUntil(
                 "two routable replicas and no other process",
                 () -> readGatewayMetric("ready_replicas{") == 2
-                        && listModelProcesses().size() == 2);
+                        && cluster.listModelProcesses().size() == 2);
         TestCluster.waitUntil("a result", () -> sendRequest("warm-up").statusCode() == 200);
         TestCluster.waitUntil("idle workers", () -> sumWorkerMetric("modelpool_worker_busy_slots") == 0);
     }
@@ -77,15 +76,6 @@ class RoutingFaultsTest {
         return cluster.getNodes(NodeRole.WORKER).stream()
                 .mapToDouble(worker -> cluster.readMetric(worker.id(), prefix))
                 .sum();
-    }
-
-    private static List<ProcessHandle> listModelProcesses() {
-        return cluster.getProcesses().getNodes().stream()
-                .filter(node -> node.hasRole(NodeRole.WORKER))
-                .map(ClusterNode::pid)
-                .flatMap(pid -> ProcessHandle.of(pid).stream())
-                .flatMap(ProcessHandle::children)
-                .toList();
     }
 
     private void stopProcess(ProcessHandle process) {
@@ -114,7 +104,7 @@ class RoutingFaultsTest {
     void blockedSlotsDelayNoFallbackAndExpiredRequestsNeverRun() {
         deployModel("blocked", 20, "1s");
         double executionCount = sumWorkerMetric("modelpool_worker_completed_attempts_total");
-        listModelProcesses().forEach(this::stopProcess);
+        cluster.listModelProcesses().forEach(this::stopProcess);
 
         List<HttpResponse<String>> responses =
                 startRequests(12).stream().map(CompletableFuture::join).toList();
@@ -139,7 +129,7 @@ class RoutingFaultsTest {
     @Test
     void stoppedModelProcessOnALiveWorkerCostsNoResult() {
         deployModel("stopped", 100, "30s");
-        stopProcess(listModelProcesses().getFirst());
+        stopProcess(cluster.listModelProcesses().getFirst());
 
         TestCluster.waitUntil("a hedge and an ejection", () -> {
             assertResults(startRequests(10));

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.launcher.LocalCluster;
 import com.dinvale.modelpool.launcher.NodeProcesses;
 import com.dinvale.modelpool.launcher.Polling;
 import com.dinvale.modelpool.launcher.SyntheticArtifact;
+import com.dinvale.modelpool.runtime.ProcessTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -123,6 +125,17 @@ public final class TestCluster implements AutoCloseable {
 
     public JsonNode getStatus() {
         return getAdminClient().getJson("/v1/status");
+    }
+
+    /** Returns the workers' processes that have loaded a synthetic model, and so map its artifact. Spare ones do not. */
+    public List<ProcessHandle> listModelProcesses() {
+        return getNodes(NodeRole.WORKER).stream()
+                .flatMap(node -> ProcessHandle.of(node.pid()).stream())
+                .flatMap(ProcessHandle::children)
+                .filter(child -> Pattern.compile("[0-9a-f]{64}")
+                        .matcher(ProcessTree.readFile(child.pid(), "maps"))
+                        .find())
+                .toList();
     }
 
     /** Returns the live workers that have a ready replica of {@code model}. */

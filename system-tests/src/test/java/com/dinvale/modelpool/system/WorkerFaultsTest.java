@@ -11,7 +11,6 @@ import com.dinvale.modelpool.launcher.ProcessStat;
 import com.dinvale.modelpool.launcher.SyntheticArtifact;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
@@ -57,17 +56,9 @@ class WorkerFaultsTest {
         cluster.applyPool(POOL.formatted(digest));
         TestCluster.waitUntil(
                 "one model process, which serves",
-                () -> listModelProcesses().size() == 1
+                () -> cluster.listModelProcesses().size() == 1
                         && cluster.findReadyWorkers("pinned").size() == 1
                         && cluster.sendInference("gateway-0", "pinned", "").statusCode() == 200);
-    }
-
-    private static List<ProcessHandle> listModelProcesses() {
-        return cluster.getProcesses().getNodes().stream()
-                .filter(node -> node.hasRole(NodeRole.WORKER))
-                .flatMap(node -> ProcessHandle.of(node.pid()).stream())
-                .flatMap(ProcessHandle::children)
-                .toList();
     }
 
     private static void assertResult(HttpResponse<String> response, String input) {
@@ -85,7 +76,7 @@ class WorkerFaultsTest {
     @CsvSource({"9, crashed", "19, hung"})
     void killedOrStoppedModelProcessIsReportedAndReplaced(int signal, String kind) {
         double failureCount = countFailures(kind);
-        long pid = listModelProcesses().getFirst().pid();
+        long pid = cluster.listModelProcesses().getFirst().pid();
         Posix.sendSignal(pid, signal);
 
         HttpResponse<String> response = cluster.sendInference("gateway-0", "pinned", "during");
@@ -104,7 +95,7 @@ class WorkerFaultsTest {
 
     @Test
     void stoppedModelProcessDiesWithItsWorker() {
-        ProcessHandle model = listModelProcesses().getFirst();
+        ProcessHandle model = cluster.listModelProcesses().getFirst();
         ProcessHandle worker = model.parent().orElseThrow();
         Posix.sendSignal(model.pid(), Posix.SIGSTOP);
         worker.destroyForcibly();
@@ -134,7 +125,7 @@ class WorkerFaultsTest {
 
     @Test
     void oversizedModelIsRefusedAndTheIdlePinnedReplicaKeepsItsProcess() {
-        ProcessHandle pinned = listModelProcesses().getFirst();
+        ProcessHandle pinned = cluster.listModelProcesses().getFirst();
         String oversized = cluster.pushModel(new SyntheticArtifact(1, 0, "wait", "oversized", 96 << 20));
         String pool = POOL.formatted(digest) + """
                   - {name: oversized, approved_digests: [%s], memory: 1MiB, quota: {rate: 10}, reserve: {replicas: 2}}
@@ -144,6 +135,6 @@ class WorkerFaultsTest {
                 .hasMessageContaining("models[oversized].memory is 1048576 bytes; expected at least 100663296 bytes");
         assertThat(cluster.findReadyWorkers("oversized")).isEmpty();
         assertResult(cluster.sendInference("gateway-0", "pinned", "after"), "after");
-        assertThat(listModelProcesses()).contains(pinned);
+        assertThat(cluster.listModelProcesses()).contains(pinned);
     }
 }

@@ -34,7 +34,18 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
     }
 
     @Override
-    public void prefetchArtifact(ApprovedArtifact artifact) {
+    public boolean hasSpareProcess() {
+        return processes.hasSpares();
+    }
+
+    @Override
+    public void setSpareListener(Runnable listener) {
+        processes.setSpareListener(listener);
+    }
+
+    @Override
+    public void prefetchArtifact(ModelPolicy model, ApprovedArtifact artifact) {
+        processes.keepSpare(model);
         artifacts.prefetchArtifact(artifact);
     }
 
@@ -53,35 +64,37 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
             ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
         AtomicReference<@Nullable ArtifactLease> lease =
                 new AtomicReference<>(fetchDeferred ? null : artifacts.acquire(artifact, model.getPriority()));
-        ModelProcess process = processes.createProcess(model, events, new ArtifactImage() {
-            @Override
-            public CompletableFuture<VerifiedImage> loadImage() {
-                ArtifactLease acquired = Objects.requireNonNullElseGet(
-                        lease.get(), () -> artifacts.acquire(artifact, model.getPriority()));
-                lease.set(acquired);
-                return acquired.loadImage(() -> isolation.registerVerifierThread(model.getPriority()));
-            }
+        processes.keepSpare(model);
+        ModelProcess process =
+                processes.createProcess(model, replicaClass != ReplicaClass.STANDBY, events, new ArtifactImage() {
+                    @Override
+                    public CompletableFuture<VerifiedImage> loadImage() {
+                        ArtifactLease acquired = Objects.requireNonNullElseGet(
+                                lease.get(), () -> artifacts.acquire(artifact, model.getPriority()));
+                        lease.set(acquired);
+                        return acquired.loadImage(() -> isolation.registerVerifierThread(model.getPriority()));
+                    }
 
-            @Override
-            public long getSizeBytes() {
-                return artifact.getSizeBytes();
-            }
+                    @Override
+                    public long getSizeBytes() {
+                        return artifact.getSizeBytes();
+                    }
 
-            @Override
-            public long sampleProgress() {
-                return Objects.requireNonNull(lease.get()).sampleProgress();
-            }
+                    @Override
+                    public long sampleProgress() {
+                        return Objects.requireNonNull(lease.get()).sampleProgress();
+                    }
 
-            @Override
-            public void freeDiskSpace(long byteCount) {
-                artifacts.freeDiskSpace(byteCount);
-            }
+                    @Override
+                    public void freeDiskSpace(long byteCount) {
+                        artifacts.freeDiskSpace(byteCount);
+                    }
 
-            @Override
-            public void releaseImage() {
-                Objects.requireNonNull(lease.get()).releaseImage();
-            }
-        });
+                    @Override
+                    public void releaseImage() {
+                        Objects.requireNonNull(lease.get()).releaseImage();
+                    }
+                });
         process.getExit().thenRun(() -> Optional.ofNullable(lease.get()).ifPresent(ArtifactLease::release));
         return process;
     }

@@ -293,7 +293,10 @@ public final class WorkerNode implements RunningNode {
         public void onLeaderMessage(ControllerMessage message) {
             switch (message.getBodyCase()) {
                 case POLICY_EXCERPT -> core.applyPolicyExcerpt(message.getPolicyExcerpt());
-                case ASSIGNMENT -> core.applyAssignment(message.getAssignment());
+                case ASSIGNMENT -> {
+                    processes.setMachineWorkerCount(message.getAssignment().getMachineWorkerCount());
+                    core.applyAssignment(message.getAssignment());
+                }
                 case TRACKER -> artifacts.onTrackerReply(message.getTracker());
                 default -> {}
             }

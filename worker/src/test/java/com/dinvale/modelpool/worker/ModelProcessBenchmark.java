@@ -1,13 +1,16 @@
 package com.dinvale.modelpool.worker;
 
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /**
@@ -17,11 +20,18 @@ import java.util.stream.IntStream;
  */
 public final class ModelProcessBenchmark {
     private static final int PROCESS_COUNT = 30;
+    private static final int LOAD_COUNT = 7;
+    private static final long COMPILATION_NANOS = 500_000_000;
 
     private ModelProcessBenchmark() {}
 
     public static void main(String[] arguments) throws IOException {
         List<String> options = List.of(arguments).subList(2, arguments.length);
+        try (WorkerFixture worker =
+                new WorkerFixture(Path.of(arguments[0]), 2, CpuIsolation.Mode.NICE, options, Path.of(arguments[1]))) {
+            measureLoads(worker, false);
+            measureLoads(worker, true);
+        }
         try (WorkerFixture worker =
                 new WorkerFixture(Path.of(arguments[0]), 2, CpuIsolation.Mode.NICE, options, Path.of(arguments[1]))) {
             long startNanos = System.nanoTime();
@@ -44,6 +54,42 @@ public final class ModelProcessBenchmark {
                     .setPriority(Priority.CRITICAL));
             printTimes("wait 30 ms, 2 KiB", measureRequests(worker, "wait", 2048, 60));
         }
+    }
+
+    /** Prints the medians of the process's CPU time before its load, in it, and in its first requests. */
+    private static void measureLoads(WorkerFixture worker, boolean spare) throws IOException {
+        long[][] nanos = new long[4][LOAD_COUNT];
+        for (int index = 0; index < LOAD_COUNT; index++) {
+            ModelPolicy.Builder model =
+                    worker.createModel(spare + "-" + index, "{\"compute_ms\": 3, \"compute\": \"wait\"}");
+            if (spare) {
+                worker.startSpare(model);
+                LockSupport.parkNanos(COMPILATION_NANOS);
+            }
+            nanos[0][index] = sumCpuNanos(worker.listProcesses());
+            long startNanos = System.nanoTime();
+            worker.loadModel(model);
+            nanos[3][index] = System.nanoTime() - startNanos;
+            List<ProcessHandle> processes = worker.listProcesses();
+            nanos[1][index] = sumCpuNanos(processes) - nanos[0][index];
+            measureRequests(worker, model.getName(), 2048, 100);
+            nanos[2][index] = sumCpuNanos(processes) - nanos[1][index] - nanos[0][index];
+            worker.evictModel(model.getName());
+            processes.forEach(process -> process.onExit().join());
+        }
+        Arrays.stream(nanos).forEach(Arrays::sort);
+        System.out.printf(
+                "%s: CPU ms before the load %.0f, in it %.0f, in the first 100 requests %.0f; ready after %.0f ms%n",
+                spare ? "spare" : "new process",
+                nanos[0][LOAD_COUNT / 2] / 1e6,
+                nanos[1][LOAD_COUNT / 2] / 1e6,
+                nanos[2][LOAD_COUNT / 2] / 1e6,
+                nanos[3][LOAD_COUNT / 2] / 1e6);
+    }
+
+    private static long sumCpuNanos(List<ProcessHandle> processes) {
+        return Linux.sumProcessCpuNanos(
+                processes.stream().map(process -> (int) process.pid()).toList());
     }
 
     private static long[] measureRequests(WorkerFixture worker, String model, int inputBytes, int requestCount) {

@@ -47,6 +47,15 @@ class ProgramLifecycleTest extends ProgramFixture {
     }
 
     @Test
+    void programRunsUnderASpareProcess() throws IOException {
+        ProcessHandle spare = worker.startSpare(createModel());
+
+        loadProgram("");
+
+        assertThat(runCommand("cut -d' ' -f5 /proc/self/stat").strip()).isEqualTo(Long.toString(spare.pid()));
+    }
+
+    @Test
     void childrenOfAProgramEndOnSigtermAndAreOutsideTheWorkersGroup() throws IOException {
         loadProgram("");
 

@@ -40,6 +40,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,8 +97,8 @@ final class WorkerFixture implements AutoCloseable {
         this.directory = directory;
         isolation = new CpuIsolation(mode, slotCount, 0);
         ModelCommand command = new ModelCommand(directory.resolve("run"), slotCount, javaOptions, cacheDirectory);
-        processes =
-                loop.callAndWait(() -> new ModelProcesses(loop, command, isolation, loadTimeout, () -> availableBytes));
+        processes = loop.callAndWait(() -> new ModelProcesses(
+                loop, command, isolation, loadTimeout, () -> availableBytes, () -> 1000 * loop.getNanos()));
         WorkerSpec spec = WorkerSpec.newBuilder()
                 .setSlotCount(slotCount)
                 .setMemoryBytes(64L << 30)
@@ -113,7 +114,7 @@ final class WorkerFixture implements AutoCloseable {
                 spec,
                 loop,
                 (model, artifact, replicaClass, events) -> {
-                    lastProcess = processes.createProcess(model, events, createImage(artifact));
+                    lastProcess = processes.createProcess(model, true, events, createImage(artifact));
                     return lastProcess;
                 },
                 GatewaySession.PAYLOADS,
@@ -208,6 +209,20 @@ final class WorkerFixture implements AutoCloseable {
             }
             return isReady(model.getName());
         });
+    }
+
+    /** Returns the spare process for {@code model}, once that is ready. */
+    ProcessHandle startSpare(ModelPolicy.Builder model) {
+        runOnLoop(host -> host.keepSpare(model.build()));
+        waitUntil("a spare process", this::hasSpares);
+        return listProcesses().stream()
+                .max(Comparator.comparing(
+                        process -> process.info().startInstant().orElseThrow()))
+                .orElseThrow();
+    }
+
+    boolean hasSpares() {
+        return loop.callAndWait(processes::hasSpares);
     }
 
     void evictModel(String name) {

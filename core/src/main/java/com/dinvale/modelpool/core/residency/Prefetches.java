@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Starts only the prefetches that the worker's policy approves, and cancels those that it revokes. */
 final class Prefetches {
@@ -19,7 +20,7 @@ final class Prefetches {
         List<String> models = policy.listApprovingModels(artifact.getDigest());
         if (!models.isEmpty()) {
             modelsByDigest.put(artifact.getDigest(), models);
-            host.prefetchArtifact(artifact);
+            host.prefetchArtifact(Objects.requireNonNull(policy.findModel(models.getFirst())), artifact);
         }
     }
 

@@ -78,6 +78,11 @@ final class ReloadableInstance<P> implements Instance<P> {
     }
 
     @Override
+    public boolean hasProcess() {
+        return active.instance.hasProcess();
+    }
+
+    @Override
     public void startProcess() {
         active.instance.startProcess();
     }

@@ -15,8 +15,16 @@ public interface ReplicaHost<P> {
     /** Starts fetching {@code artifact}. */
     Instance<P> createInstance(ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events);
 
-    /** Starts fetching {@code artifact} into the cache. A host without a cache does nothing. */
-    default void prefetchArtifact(ApprovedArtifact artifact) {}
+    /** Returns whether the next instance that is not a standby would get a process that has already started. */
+    default boolean hasSpareProcess() {
+        return false;
+    }
+
+    /** {@code listener} runs when {@link #hasSpareProcess} may have changed other than by a call to the host. */
+    default void setSpareListener(Runnable listener) {}
+
+    /** Prepares for a load of {@code model}: starts fetching {@code artifact} into the cache, if the host has one. */
+    default void prefetchArtifact(ModelPolicy model, ApprovedArtifact artifact) {}
 
     /** Has no effect if the prefetch has ended. */
     default void cancelPrefetch(String digest) {}
@@ -28,6 +36,11 @@ public interface ReplicaHost<P> {
 
     /** One replica's artifact and process. */
     interface Instance<P> extends ReplicaExecutor<P> {
+        /** Returns whether the process has finished starting, as a spare one has from the beginning. */
+        default boolean hasProcess() {
+            return false;
+        }
+
         /** The replica's memory is reserved. The process may start, and loads once the artifact is fetched. */
         void startProcess();
 

@@ -40,6 +40,7 @@ public final class WorkerCore<P> {
     private final String workerId;
     private final WorkerSpec spec;
     private final LeaderOutput leader;
+    private final ReplicaHost<P> host;
     private final SlotScheduler<P> slots;
     private final DispatchEndpoint<P> endpoint;
     private final Residency<P> residency;
@@ -63,6 +64,8 @@ public final class WorkerCore<P> {
         this.workerId = workerId;
         this.spec = spec;
         this.leader = leader;
+        this.host = host;
+        host.setSpareListener(this::publishChanges);
         prefetches = new Prefetches(host);
         slots = new SlotScheduler<>(scheduler, spec.getSlotCount());
         endpoint = new DispatchEndpoint<>(scheduler, slots, payloads, this::getPolicy, this::applyPolicyExcerpt);
@@ -208,6 +211,7 @@ public final class WorkerCore<P> {
                 .setAssignmentSequence(assignmentSequence)
                 .addAllReplicas(listReplicas())
                 .setShortOfCpu(shortOfCpu)
+                .setHasSpareProcess(host.hasSpareProcess())
                 .setTerminating(residency.isTerminating())
                 .build();
     }

@@ -210,6 +210,25 @@ class PlannerDemandTest {
     }
 
     @Test
+    void loadsThatTakeSpareProcessesNeedNoBudget() {
+        pool.hasSpareProcesses = true;
+        pool.addWorkers(
+                100,
+                SimulatedPool.createSpec(2, 3072, 3).toBuilder()
+                        .setMachineId("shared")
+                        .setMachineCpuCount(4)
+                        .build());
+        startPool(0, 3, createModel("model", Priority.STANDARD).setReserveReplicas(1));
+
+        pool.startRate = 80;
+        pool.ratesByModel.put("model", 2000.0);
+        pool.advanceSeconds(0.2);
+
+        assertThat(pool.loadCount).isEqualTo(100);
+        assertThat(pool.startingCount).isZero();
+    }
+
+    @Test
     void surgeIsSeenThroughEarlyReports() {
         startPool(100, 3, createModel("model", Priority.STANDARD).setReserveReplicas(1));
         DemandReport report = DemandReport.newBuilder()

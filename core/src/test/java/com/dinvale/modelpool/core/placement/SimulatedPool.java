@@ -100,6 +100,9 @@ final class SimulatedPool {
     /** Process starts per second that the workers' shared CPUs allow; they slow one another down. 0 is unlimited. */
     double startRate;
 
+    /** Each worker begins with a spare process, which is not replaced. */
+    boolean hasSpareProcesses;
+
     /** A worker's loads and requests take up to this many times as long as the fastest one's. */
     double maxSlowdown = 1;
     /** Requests take this many times as long on a worker that is loading a replica. */

@@ -71,6 +71,7 @@ final class SimulatedWorker {
     private final List<ReplicaHost.Events> readyProcesses = new ArrayList<>();
     private final double slowdown;
     private int loadingCount;
+    private boolean spareTaken;
 
     /** Is added to every report. */
     private boolean shortOfCpu;
@@ -247,8 +248,10 @@ final class SimulatedWorker {
     }
 
     private ReplicaHost.Instance<String> createInstance(
-            ModelPolicy model, ApprovedArtifact artifact, ReplicaHost.Events events) {
+            ModelPolicy model, ApprovedArtifact artifact, boolean urgent, ReplicaHost.Events events) {
         pool.loadCount++;
+        boolean takesSpare = urgent && pool.hasSpareProcesses && !spareTaken;
+        spareTaken |= takesSpare;
         String digest = artifact.getDigest();
         pool.fetchingLoadCount += pool.getCachingWorkers(digest).contains(id) ? 0 : 1;
         ReplicaVersion version = ReplicaVersion.newBuilder()
@@ -260,8 +263,13 @@ final class SimulatedWorker {
             private boolean stopped;
 
             @Override
+            public boolean hasProcess() {
+                return takesSpare;
+            }
+
+            @Override
             public void startProcess() {
-                if (pool.startRate > 0) {
+                if (pool.startRate > 0 && !takesSpare) {
                     pool.startingCount++;
                     advanceStart(0);
                 } else {
@@ -360,11 +368,16 @@ final class SimulatedWorker {
         @Override
         public Instance<String> createInstance(
                 ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
-            return SimulatedWorker.this.createInstance(model, artifact, events);
+            return SimulatedWorker.this.createInstance(model, artifact, replicaClass != ReplicaClass.STANDBY, events);
         }
 
         @Override
-        public void prefetchArtifact(ApprovedArtifact artifact) {
+        public boolean hasSpareProcess() {
+            return pool.hasSpareProcesses && !spareTaken;
+        }
+
+        @Override
+        public void prefetchArtifact(ModelPolicy model, ApprovedArtifact artifact) {
             pool.prefetchCount++;
             fetchArtifact(artifact.getDigest(), computeFetchNanos(artifact), _ -> {});
         }

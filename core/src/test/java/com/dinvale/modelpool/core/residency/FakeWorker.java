@@ -245,7 +245,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     }
 
     @Override
-    public void prefetchArtifact(ApprovedArtifact artifact) {
+    public void prefetchArtifact(ModelPolicy model, ApprovedArtifact artifact) {
         prefetchedDigests.add(artifact.getDigest());
     }
 

@@ -6,7 +6,6 @@ import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.runtime.ModelProtocol;
-import com.dinvale.modelpool.runtime.ModelRuntime;
 import com.dinvale.modelpool.runtime.ProcessTree;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +47,7 @@ final class ChildProcess {
     }
 
     private final ProcessContext context;
-    private final ModelPolicy model;
+    private final ProcessKind kind;
     private final long launchId;
     private final boolean hasProgram;
 
@@ -57,23 +56,56 @@ final class ChildProcess {
 
     private final ProgramPeak programPeak = new ProgramPeak();
 
+    /** Has no name while the process is a spare. */
+    private volatile ModelPolicy model = ModelPolicy.getDefaultInstance();
+
+    private Runnable spawnListener = () -> {};
+    private ExitListener exitListener = (_, _, _) -> {};
     private @Nullable Process process;
+    private boolean launched;
     private boolean killed;
 
-    ChildProcess(ProcessContext context, ModelPolicy model, long launchId) {
+    /** As {@link #process}, but confined to the launcher. */
+    private @Nullable Process launcherProcess;
+
+    ChildProcess(ProcessContext context, ProcessKind kind, long launchId) {
         this.context = context;
-        this.model = model;
+        this.kind = kind;
         this.launchId = launchId;
-        hasProgram = model.getRuntime().equals("process");
+        hasProgram = kind.hasProgram();
     }
 
-    /** Both listeners run on the loop. */
-    void startProcess(Priority priority, Runnable spawnListener, ExitListener exitListener) {
+    /** Replaces the listeners of a spare. Both run on the loop. */
+    void setOwner(ModelPolicy nextModel, Runnable nextSpawnListener, ExitListener nextExitListener) {
+        model = nextModel;
+        spawnListener = nextSpawnListener;
+        exitListener = nextExitListener;
+    }
+
+    void startSpare(Runnable nextSpawnListener, ExitListener nextExitListener) {
+        setOwner(model, nextSpawnListener, nextExitListener);
+        launchProcess(true);
+        setPriority(Priority.BULK, CpuRank.LOADING);
+    }
+
+    /** Starts the process unless it was a spare, and gives it the rank of a load of {@code priority}. */
+    void startLoad(Priority priority) {
+        CpuRank rank = priority == Priority.CRITICAL ? CpuRank.NORMAL : CpuRank.LOADING;
+        if (!launched) {
+            launchProcess(false);
+            setPriority(priority, priority == Priority.CRITICAL ? null : rank);
+        } else if (priority != Priority.BULK) {
+            setPriority(priority, priority == Priority.CRITICAL ? rank : null);
+        }
+    }
+
+    private void launchProcess(boolean spare) {
+        launched = true;
         context.launcher().execute(() -> {
             Process child;
             try {
                 child = context.command()
-                        .createBuilder(ModelRuntime.parseName(model.getRuntime()), model.getMemoryBytes(), launchId)
+                        .createBuilder(kind, launchId, spare)
                         .redirectOutput(context.log().getRedirect())
                         .redirectError(context.log().getRedirect())
                         .start();
@@ -85,7 +117,7 @@ final class ChildProcess {
                                 "cannot start the model process: " + e.getMessage()));
                 return;
             }
-            applyPriority(child, priority, priority == Priority.CRITICAL ? null : CpuRank.LOADING);
+            launcherProcess = child;
             context.loop().execute(() -> {
                 process = child;
                 if (killed) {
@@ -164,6 +196,19 @@ final class ChildProcess {
         return status > SIGNAL_STATUS_OFFSET ? ReplicaCrash.Cause.EXTERNAL : ReplicaCrash.Cause.EXIT;
     }
 
+    long getLaunchId() {
+        return launchId;
+    }
+
+    /** Returns whether the exit listener has been or will be called. */
+    boolean isLaunched() {
+        return launched;
+    }
+
+    boolean isKilled() {
+        return killed;
+    }
+
     boolean isSpawned() {
         return process != null;
     }
@@ -208,13 +253,13 @@ final class ChildProcess {
         return hasProgram && child.isAlive() ? ProcessTree.listDescendants(child.pid()) : List.of();
     }
 
-    void setPriority(Priority priority, CpuRank rank) {
-        Process child = Objects.requireNonNull(process);
-        context.launcher().execute(() -> applyPriority(child, priority, rank));
+    /** With a null {@code rank}, the threads keep theirs. */
+    void setPriority(Priority priority, @Nullable CpuRank rank) {
+        context.launcher().execute(() -> applyPriority(launcherProcess, priority, rank));
     }
 
-    private void applyPriority(Process child, Priority priority, @Nullable CpuRank rank) {
-        if (child.isAlive()) {
+    private void applyPriority(@Nullable Process child, Priority priority, @Nullable CpuRank rank) {
+        if (child != null && child.isAlive()) {
             applyPriority(child.pid(), priority, rank);
             listDescendants(child).forEach(pid -> applyPriority(pid, priority, rank));
         }

@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  */
 final class LoadReservations {
     /** For the worker's own buffers. */
-    private static final long SPARE_BYTES = 32 << 20;
+    private static final long BUFFER_BYTES = 32 << 20;
 
     private static final List<Priority> PRIORITY_ORDER = List.of(Priority.CRITICAL, Priority.STANDARD, Priority.BULK);
 
@@ -32,14 +32,34 @@ final class LoadReservations {
         void grantLoad(long unreservedBytes, long freeBytes);
     }
 
+    /** Holds unreserved memory only until a load needs it. */
+    interface Reclaimable {
+        /** Returns whether memory is being released. {@link #grantWaitingLoads} follows when it is free. */
+        boolean releaseMemory();
+    }
+
     private record Waiting(Priority priority, Runnable startAction) {}
 
     private final LongSupplier availableMemory;
+    private final List<Reclaimable> reclaimables = new ArrayList<>();
     private final List<Reservation> granted = new ArrayList<>();
     private final Map<Reservation, Waiting> waiting = new LinkedHashMap<>();
 
     LoadReservations(LongSupplier availableMemory) {
         this.availableMemory = availableMemory;
+    }
+
+    void addReclaimable(Reclaimable reclaimable) {
+        reclaimables.add(reclaimable);
+    }
+
+    /** Returns the memory that no replica has or may still take. */
+    long measureUnreservedBytes() {
+        return availableMemory.getAsLong() - BUFFER_BYTES - sumUnusedBytes();
+    }
+
+    private long sumUnusedBytes() {
+        return granted.stream().mapToLong(Reservation::getUnusedBytes).sum();
     }
 
     /** {@code startAction} follows the grant, which may be during this call. */
@@ -63,11 +83,11 @@ final class LoadReservations {
                     .orElseThrow();
             Reservation reservation = next.getKey();
             Runnable startAction = next.getValue().startAction;
-            long freeBytes = availableMemory.getAsLong() - SPARE_BYTES;
-            long unreservedBytes = freeBytes
-                    - granted.stream().mapToLong(Reservation::getUnusedBytes).sum();
+            long freeBytes = availableMemory.getAsLong() - BUFFER_BYTES;
+            long unreservedBytes = freeBytes - sumUnusedBytes();
             if (unreservedBytes < reservation.getLoadPeakBytes()
-                    && granted.stream().anyMatch(Reservation::isLoading)) {
+                    && (reclaimables.stream().anyMatch(Reclaimable::releaseMemory)
+                            || granted.stream().anyMatch(Reservation::isLoading))) {
                 return;
             }
             waiting.remove(reservation);

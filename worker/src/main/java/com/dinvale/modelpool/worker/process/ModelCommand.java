@@ -51,16 +51,12 @@ public final class ModelCommand {
             "-Xmx32m",
             "-XX:MaxDirectMemorySize=1g");
 
-    /**
-     * C2 hashes a large input six times faster, and adds a thread and a quarter to the CPU time of a start. That counts
-     * only for models so small that hundreds share a machine. The thresholds keep C2 out of the start itself.
-     */
-    private static final long C2_MIN_MEMORY_BYTES = 32 << 20;
-
     /** glibc would raise this up to 32 MiB, and keep twice that free in each arena, where it cannot be released. */
     private static final long MMAP_THRESHOLD_BYTES = 1 << 20;
 
     private static final List<String> C1_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+
+    /** The thresholds keep C2 out of the start itself. */
     private static final List<String> C2_OPTIONS = List.of(
             "-XX:CICompilerCount=2",
             "-XX:Tier4InvocationThreshold=100000",
@@ -82,6 +78,9 @@ public final class ModelCommand {
     private final List<String> extraOptions;
     private final @Nullable Path cacheDirectory;
 
+    /** A training run also warms up like a spare, so that the cache has those classes. */
+    private boolean training;
+
     /** {@code cacheDirectory} may hold the ahead-of-time caches that {@link ModelTraining} creates. */
     public ModelCommand(
             Path workingDirectory, int slotCount, List<String> extraOptions, @Nullable Path cacheDirectory) {
@@ -93,7 +92,10 @@ public final class ModelCommand {
 
     /** Returns the command of a training run, which writes an ahead-of-time cache to {@code file} when it exits. */
     ModelCommand withCacheOutput(Path file) {
-        return new ModelCommand(workingDirectory, slotCount, List.of("-XX:AOTCacheOutput=" + file), null);
+        ModelCommand command =
+                new ModelCommand(workingDirectory, slotCount, List.of("-XX:AOTCacheOutput=" + file), null);
+        command.training = true;
+        return command;
     }
 
     Path getWorkingDirectory() {
@@ -109,11 +111,12 @@ public final class ModelCommand {
     }
 
     /** The process inherits nothing of the worker's arguments or environment, except {@code PATH} for a program. */
-    ProcessBuilder createBuilder(ModelRuntime runtime, long memoryBytes, long launchId) {
+    ProcessBuilder createBuilder(ProcessKind kind, long launchId, boolean spare) {
+        ModelRuntime runtime = ModelRuntime.parseName(kind.runtime());
         List<String> command = new ArrayList<>(listWrappers(runtime));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JVM_OPTIONS);
-        command.addAll(selectCompilerOptions(runtime, memoryBytes));
+        command.addAll(kind.hasProgram() ? SUPERVISOR_OPTIONS : kind.usesC2() ? C2_OPTIONS : C1_OPTIONS);
         if (cacheDirectory != null && Files.exists(getCacheFile(cacheDirectory))) {
             command.add("-XX:AOTCache=" + getCacheFile(cacheDirectory));
         }
@@ -126,6 +129,9 @@ public final class ModelCommand {
                 Long.toString(launchId),
                 Integer.toString(slotCount),
                 Long.toString(ProcessHandle.current().pid())));
+        if (spare || training) {
+            command.add("spare");
+        }
         ProcessBuilder builder =
                 new ProcessBuilder(command).directory(workingDirectory.toFile()).redirectInput(new File("/dev/null"));
         builder.environment().clear();
@@ -141,13 +147,6 @@ public final class ModelCommand {
             builder.environment().put("PATH", System.getenv().getOrDefault("PATH", "/usr/bin:/bin"));
         }
         return builder;
-    }
-
-    private static List<String> selectCompilerOptions(ModelRuntime runtime, long memoryBytes) {
-        if (runtime == ModelRuntime.PROCESS) {
-            return SUPERVISOR_OPTIONS;
-        }
-        return memoryBytes < C2_MIN_MEMORY_BYTES ? C1_OPTIONS : C2_OPTIONS;
     }
 
     /**

@@ -49,6 +49,11 @@ final class ModelConnection extends ByteToMessageDecoder {
         this.processesByLaunchId = processesByLaunchId;
     }
 
+    /** Passes a connection of a spare process to the replica that has taken it. */
+    void setListener(Listener next) {
+        process = next;
+    }
+
     /** Takes ownership of {@code body}. A failed write is reported by a later event, never during this call. */
     void writeFrame(byte kind, ByteBuf body) {
         channel.write(

@@ -81,7 +81,11 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private long stalledNanos;
 
     ModelProcess(
-            ProcessContext context, long launchId, ModelPolicy model, ReplicaHost.Events events, ArtifactImage image) {
+            ProcessContext context,
+            ChildProcess child,
+            ModelPolicy model,
+            ReplicaHost.Events events,
+            ArtifactImage image) {
         this.context = context;
         this.model = model;
         this.events = events;
@@ -89,7 +93,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         memoryBytes = model.getMemoryBytes();
         memory = new ReplicaMemory(model, image.getSizeBytes());
         createdNanos = context.loop().getNanos();
-        child = new ChildProcess(context, model, launchId);
+        this.child = child;
+        child.setOwner(model, this::onSpawned, this::onExit);
         progressClock = new ProgressClock(child::sampleScheduler);
         loadTimeout = progressClock.createTimeout(context.loadTimeout().toNanos(), threadId -> true);
     }
@@ -103,8 +108,20 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         return artifact == null;
     }
 
+    boolean isLoading() {
+        return state.compareTo(State.READY) < 0;
+    }
+
+    @Override
+    public boolean hasProcess() {
+        return child.isSpawned()
+                && control != null
+                && threads.size() >= context.command().getSlotCount();
+    }
+
     @Override
     public void startProcess() {
+        memory.recordUsage(child.readStatus(), 0);
         context.reservations().requestLoad(memory, model.getPriority(), this::onLoadGranted);
     }
 
@@ -118,7 +135,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         }
         state = State.STARTING;
         reservedNanos = context.loop().getNanos();
-        child.startProcess(model.getPriority(), this::onSpawned, this::onExit);
+        connectedNanos = reservedNanos;
+        child.startLoad(model.getPriority());
         image.loadImage().whenCompleteAsync(this::onImageLoaded, context.loop());
     }
 
@@ -183,16 +201,11 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
 
     /** Begins the load once the process, its threads and the artifact are all there. */
     private void onStartProgress() {
-        if (state != State.STARTING) {
-            return;
-        }
-        if (child.isSpawned()
-                && control != null
-                && threads.size() == context.command().getSlotCount()) {
+        if (state == State.STARTING && hasProcess()) {
             if (artifact == null) {
                 events.onStarted();
             } else {
-                sendLoad(control, artifact.path());
+                sendLoad(Objects.requireNonNull(control), artifact.path());
             }
         }
     }
@@ -362,7 +375,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
 
     @Override
     public void stopProcess() {
-        if (state == State.CREATED) {
+        if (state == State.CREATED && !child.isLaunched()) {
             context.loop().execute(this::finishExit);
         }
         state = State.STOPPED;

@@ -23,9 +23,11 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The model processes of one worker, and the Unix socket to which they connect. Confined to the worker's loop. */
 public final class ModelProcesses implements AutoCloseable {
@@ -39,6 +41,7 @@ public final class ModelProcesses implements AutoCloseable {
             Thread.ofPlatform().name("launcher").daemon().factory());
 
     private final Map<Long, ModelProcess> processesByLaunchId = new LinkedHashMap<>();
+    private final SpareProcesses spares;
     private final Channel listener;
     private final int directoryDescriptor;
     private final PauseAwareClock watchdogClock;
@@ -46,16 +49,23 @@ public final class ModelProcesses implements AutoCloseable {
     private long nextLaunchId = 1;
 
     public ModelProcesses(NodeLoop loop, ModelCommand command, CpuIsolation isolation, Duration loadTimeout) {
-        this(loop, command, isolation, loadTimeout, new AvailableMemory(Path.of("/")));
+        this(
+                loop,
+                command,
+                isolation,
+                loadTimeout,
+                new AvailableMemory(Path.of("/")),
+                () -> IdleTimeWait.readIdleNanos(Path.of("/proc/stat"), Linux.getAffinity()));
     }
 
-    /** {@code availableMemory} is as {@link AvailableMemory}. */
+    /** {@code availableMemory} is as {@link AvailableMemory}, and {@code idleClock} as in {@link IdleTimeWait}. */
     public ModelProcesses(
             NodeLoop loop,
             ModelCommand command,
             CpuIsolation isolation,
             Duration loadTimeout,
-            LongSupplier availableMemory) {
+            LongSupplier availableMemory,
+            LongSupplier idleClock) {
         this.loop = loop;
         this.command = command;
         this.isolation = isolation;
@@ -78,6 +88,12 @@ public final class ModelProcesses implements AutoCloseable {
         } catch (IOException e) {
             throw new OperationFailedException("cannot create directory " + directory + ": " + e, e);
         }
+        spares = new SpareProcesses(
+                context,
+                new IdleTimeWait(loop, Linux.getAffinity().cardinality(), idleClock),
+                () -> nextLaunchId++,
+                () -> processesByLaunchId.values().stream().anyMatch(ModelProcess::isLoading));
+        context.reservations().addReclaimable(spares);
         launcher.execute(Linux::disableTimerSlack);
         // A socket's path is limited to 107 bytes, which a data directory may exceed.
         listener = listen("/proc/self/fd/" + directoryDescriptor + "/" + ModelProtocol.SOCKET_NAME);
@@ -90,6 +106,32 @@ public final class ModelProcesses implements AutoCloseable {
     public void checkProcesses(long elapsedNanos) {
         List.copyOf(processesByLaunchId.values()).forEach(process -> process.checkHealth(elapsedNanos));
         context.reservations().grantWaitingLoads();
+        spares.replaceSpares();
+    }
+
+    /** Keeps a spare process for {@code model}, and for the others of its kind. */
+    public void keepSpare(ModelPolicy model) {
+        spares.expectModel(model);
+    }
+
+    /** Returns whether each kind of model that {@link #keepSpare} was given has a ready spare process. */
+    public boolean hasSpares() {
+        return spares.isReady();
+    }
+
+    /** {@code listener} runs when a spare process has become ready or has ended. */
+    public void setSpareListener(Runnable listener) {
+        spares.setReadyListener(listener);
+    }
+
+    /** {@code count} workers, this one included, share its CPUs. */
+    public void setMachineWorkerCount(int count) {
+        spares.setMachineWorkerCount(count);
+    }
+
+    private ModelConnection.@Nullable Listener findProcess(long launchId) {
+        ModelProcess process = processesByLaunchId.get(launchId);
+        return process != null ? process : spares.findSpare(launchId);
     }
 
     private Channel listen(String socketPath) {
@@ -99,7 +141,7 @@ public final class ModelProcesses implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel accepted) {
-                        accepted.pipeline().addLast(new ModelConnection(accepted, processesByLaunchId::get));
+                        accepted.pipeline().addLast(new ModelConnection(accepted, ModelProcesses.this::findProcess));
                     }
                 })
                 .register()
@@ -113,10 +155,17 @@ public final class ModelProcesses implements AutoCloseable {
         return channel;
     }
 
-    /** Returns a process that has not been started. */
-    public ModelProcess createProcess(ModelPolicy model, ReplicaHost.Events events, ArtifactImage image) {
-        long launchId = nextLaunchId++;
-        ModelProcess process = new ModelProcess(context, launchId, model, events, image);
+    /** Returns a replica whose load has not been started. If it is {@code urgent}, it takes the spare process of its kind. */
+    public ModelProcess createProcess(
+            ModelPolicy model, boolean urgent, ReplicaHost.Events events, ArtifactImage image) {
+        SpareProcess spare = urgent ? spares.takeSpare(model) : null;
+        ChildProcess child =
+                spare != null ? spare.getChild() : new ChildProcess(context, ProcessKind.of(model), nextLaunchId++);
+        ModelProcess process = new ModelProcess(context, child, model, events, image);
+        if (spare != null) {
+            spare.transferConnections(process);
+        }
+        long launchId = child.getLaunchId();
         processesByLaunchId.put(launchId, process);
         process.getExit().thenRun(() -> processesByLaunchId.remove(launchId));
         return process;
@@ -137,6 +186,7 @@ public final class ModelProcesses implements AutoCloseable {
                 loaderSlots.or(process.getExclusiveSlots());
             }
         }
+        spares.listChildren().forEach(spare -> spare.bindThreads(sharedSlots, Set.of(), () -> {}));
         boolean hasExclusiveSlots = sharedSlots.cardinality() < command.getSlotCount();
         launcher.execute(() -> {
             isolation.setLoaderSlots(loaderSlots);
@@ -148,6 +198,7 @@ public final class ModelProcesses implements AutoCloseable {
     @Override
     public void close() {
         watchdog.cancel();
+        spares.close();
         List.copyOf(processesByLaunchId.values()).forEach(ModelProcess::stopProcess);
         launcher.execute(context.log()::close);
         listener.close().addListener(closed -> Linux.closeDescriptor(directoryDescriptor));

@@ -45,6 +45,7 @@ public final class ModelTraining implements ReplicaHost.Events {
                         .setMemoryBytes(1 << 20)
                         .setDeadlineNanos(TIMEOUT.toNanos())
                         .build(),
+                false,
                 this,
                 () -> CompletableFuture.completedFuture(VerifiedImage.ofImmutableFile(artifact)));
         process.startProcess();

@@ -8,7 +8,7 @@ import com.dinvale.modelpool.runtime.ProcessTree;
 /** The worker's account of one replica's memory. The model process itself enforces the limits. */
 final class ReplicaMemory implements LoadReservations.Reservation {
     /** What a model process keeps resident before its load. */
-    private static final long PROCESS_BYTES = 32 << 20;
+    static final long PROCESS_BYTES = 32 << 20;
 
     private final long memoryBytes;
     private final boolean synthetic;
@@ -76,7 +76,9 @@ final class ReplicaMemory implements LoadReservations.Reservation {
      */
     @Override
     public void grantLoad(long unreservedBytes, long freeBytes) {
-        long offeredBytes = Math.max(unreservedBytes, Math.min(servingBytes, freeBytes));
+        // A spare process has a part of its memory already.
+        long offeredBytes =
+                Math.max(unreservedBytes + residentBytes, Math.min(servingBytes, freeBytes + residentBytes));
         reservedBytes = Math.min(offeredBytes, loadPeakBytes + (synthetic ? 0 : memoryBytes));
         loadLimited = reservedBytes < loadPeakBytes;
         loading = true;

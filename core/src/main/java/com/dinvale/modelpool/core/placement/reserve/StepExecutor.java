@@ -166,13 +166,13 @@ final class StepExecutor {
         victims.replicas().forEach(victim -> actions.add(VictimSelector.createEviction(victim, model)));
         actions.add(new Action.Load(
                 entry.getWorker(), model, entry.version, ReplicaClass.PINNED, step.newSlots(), purpose));
-        writer.accept(actions);
         remainingCriticalLoadCount -= step.servesCriticalReserve() ? 1 : 0;
         budgets.forEach((other, budget) -> {
             if (other.compareTo(rank) <= 0) {
                 budget.chargeLoad(entry.getWorker());
             }
         });
+        writer.accept(actions);
         return Outcome.APPLIED;
     }
 }

@@ -17,7 +17,7 @@ import java.util.Set;
 
 /**
  * The one limit on loads: a machine runs a few process starts or prefetches per CPU. A load counts only those of its own or
- * a higher rank, so it never waits for a lower one. A process that has started no longer counts, however long its model
+ * a higher rank, so it never waits for a lower one. A spare process, or one that has started, does not count, however long its model
  * takes to load, except that prefetches wait for it (journal/load-budget.md).
  */
 public final class LoadBudget {
@@ -70,17 +70,24 @@ public final class LoadBudget {
                 && nowNanos - replica.getCreatedNanos() < LOADS.startTimeoutNanos();
     }
 
-    /** Returns whether no machine has any budget left. */
+    /** Returns whether no worker may load. */
     boolean isExhausted() {
-        return fullMachineCount > 0 && fullMachineCount >= state.getRound().machineCount();
+        return fullMachineCount > 0
+                && fullMachineCount >= state.getRound().workerCountsByMachine().size()
+                && (!takesSpares() || state.getRound().spareCount() == 0);
+    }
+
+    private boolean takesSpares() {
+        return rank.compareTo(Rank.NORMAL) >= 0;
     }
 
     /** Standby replicas and prefetches also wait until the worker's link is free of other loads, and it has CPU time to spare. */
     public boolean allowsLoad(Occupancy occupancy) {
         WorkerState worker = occupancy.getWorker();
-        return countsByMachine.getOrDefault(worker.getMachineId(), 0) < getLimit(worker)
+        return (countsByMachine.getOrDefault(worker.getMachineId(), 0) < getLimit(worker)
+                        || (takesSpares() && worker.hasSpareProcess()))
                 && !loadingMachineIds.contains(worker.getMachineId())
-                && (rank.compareTo(Rank.NORMAL) >= 0
+                && (takesSpares()
                         || !(worker.isShortOfCpu()
                                 || chargedWorkers.contains(worker)
                                 || occupancy.hasReplica(replica -> replica.getState() == ReplicaState.FETCHING)));
@@ -90,8 +97,11 @@ public final class LoadBudget {
         return chargedWorkers.size();
     }
 
+    /** Must precede the action of the load, which takes the worker's spare process. */
     public void chargeLoad(WorkerState worker) {
-        addUnits(worker, rank == Rank.PREFETCH ? 1 : LOADS.prefetchesPerStart());
+        if (!takesSpares() || !worker.hasSpareProcess()) {
+            addUnits(worker, rank == Rank.PREFETCH ? 1 : LOADS.prefetchesPerStart());
+        }
     }
 
     /** A unit is the CPU time of one prefetch. */

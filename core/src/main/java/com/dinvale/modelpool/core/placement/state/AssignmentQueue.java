@@ -13,7 +13,6 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,14 +25,14 @@ final class AssignmentQueue {
     private record Changes(Set<Replica> replicas, Assignment.Builder assignment) {}
 
     private final long term;
-    private final LongSupplier policyRevision;
+    private final ClusterState state;
     private final BiConsumer<String, Assignment> output;
     private final SequencedMap<WorkerState, Changes> changesByWorker = new LinkedHashMap<>();
     private final SequencedSet<WorkerState> urgentWorkers = new LinkedHashSet<>();
     private long lastSequence;
 
-    AssignmentQueue(long term, LongSupplier policyRevision, BiConsumer<String, Assignment> output) {
-        this.policyRevision = policyRevision;
+    AssignmentQueue(long term, ClusterState state, BiConsumer<String, Assignment> output) {
+        this.state = state;
         this.term = term;
         this.output = output;
     }
@@ -101,7 +100,9 @@ final class AssignmentQueue {
             Assignment.Builder assignment = changes.assignment()
                     .setTerm(term)
                     .setSequence(lastSequence)
-                    .setPolicyRevision(policyRevision.getAsLong());
+                    .setPolicyRevision(state.getPolicy().getRevision())
+                    .setMachineWorkerCount(
+                            state.getRound().workerCountsByMachine().getOrDefault(worker.getMachineId(), 0));
             changes.replicas().forEach(replica -> assignment.addReplicas(replica.takeDesired()));
             changes.replicas().stream()
                     .flatMap(replica -> Stream.ofNullable(replica.getModel().findRelayedRouting()))

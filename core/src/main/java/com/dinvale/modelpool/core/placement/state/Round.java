@@ -1,21 +1,30 @@
 package com.dinvale.modelpool.core.placement.state;
 
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * One planning round, with the totals of the schedulable workers at its start.
  *
  * @param index counts from 1 within a term
+ * @param workerCountsByMachine the keys are those of {@link WorkerState#getMachineId}
+ * @param spareCount the workers that have a spare process
  * @param totalBudget the process starts that all machines may run at a time
  * @param meanSharedSlots the shared slots of a worker, on average, and at least 1
  */
-public record Round(int index, long startNanos, int machineCount, int totalBudget, double meanSharedSlots) {
-    static final Round NONE = new Round(0, 0, 0, 0, 1);
+public record Round(
+        int index,
+        long startNanos,
+        Map<String, Integer> workerCountsByMachine,
+        int spareCount,
+        int totalBudget,
+        double meanSharedSlots) {
+    static final Round NONE = new Round(0, 0, Map.of(), 0, 0, 1);
 
     Round createNext(List<Occupancy> occupancies, long nowNanos) {
-        Set<String> machineIds = new HashSet<>();
+        Map<String, Integer> workerCounts = new HashMap<>();
+        int spares = 0;
         int workerCount = 0;
         int budget = 0;
         double sharedSlots = 0;
@@ -24,10 +33,12 @@ public record Round(int index, long startNanos, int machineCount, int totalBudge
             if (worker.isSchedulable()) {
                 workerCount++;
                 sharedSlots += occupancy.getSharedSlots();
-                budget += machineIds.add(worker.getMachineId()) ? worker.getMachineBudget() : 0;
+                spares += worker.hasSpareProcess() ? 1 : 0;
+                budget +=
+                        workerCounts.merge(worker.getMachineId(), 1, Integer::sum) == 1 ? worker.getMachineBudget() : 0;
             }
         }
         return new Round(
-                index + 1, nowNanos, machineIds.size(), budget, Math.max(1, sharedSlots / Math.max(1, workerCount)));
+                index + 1, nowNanos, workerCounts, spares, budget, Math.max(1, sharedSlots / Math.max(1, workerCount)));
     }
 }

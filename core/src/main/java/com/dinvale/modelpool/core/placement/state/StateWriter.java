@@ -30,7 +30,7 @@ public final class StateWriter {
     public StateWriter(ClusterState state, EventLog events, long term, BiConsumer<String, Assignment> output) {
         this.state = state;
         this.events = events;
-        assignments = new AssignmentQueue(term, () -> state.getPolicy().getRevision(), output);
+        assignments = new AssignmentQueue(term, state, output);
     }
 
     AssignmentQueue getAssignments() {
@@ -70,7 +70,10 @@ public final class StateWriter {
             case Action.Load load -> {
                 Replica replica = new Replica(load.worker(), load.model(), load.version(), nowNanos);
                 state.attachReplica(replica);
-                state.setStarting(replica, true);
+                state.setStarting(
+                        replica,
+                        load.replicaClass() == ReplicaClass.STANDBY
+                                || !load.worker().takeSpareProcess());
                 assignReplica(replica, load.replicaClass(), load.reservedSlots());
                 events.addEvent(PlacementEvent.Kind.LOAD, replica, EventLog.formatKeyword(load.purpose()), "");
             }

@@ -49,6 +49,7 @@ public final class WorkerState {
     private boolean cordoned;
     private boolean terminating;
     private boolean impaired;
+    private boolean hasSpareProcess;
 
     WorkerState(String id, WorkerSpec spec) {
         this.id = id;
@@ -82,6 +83,18 @@ public final class WorkerState {
     /** Returns whether most of the worker's recent requests have waited for a CPU. */
     public boolean isShortOfCpu() {
         return lastReport != null && lastReport.getShortOfCpu();
+    }
+
+    /** Returns whether the next load, unless that is of a standby replica, needs no process start. */
+    public boolean hasSpareProcess() {
+        return hasSpareProcess;
+    }
+
+    /** Returns whether there was one. */
+    boolean takeSpareProcess() {
+        boolean taken = hasSpareProcess;
+        hasSpareProcess = false;
+        return taken;
     }
 
     public long getPolicyRevision() {
@@ -218,6 +231,7 @@ public final class WorkerState {
         if (report.getAssignmentTerm() == term && report.getAssignmentSequence() >= awaitedSequence) {
             awaitedSequence = 0;
         }
+        hasSpareProcess = isAwaitingReport() ? hasSpareProcess : report.getHasSpareProcess();
     }
 
     /** Returns whether this is the first time since the session began or the worker was lost. */

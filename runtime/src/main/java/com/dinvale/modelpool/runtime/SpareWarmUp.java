@@ -1,0 +1,73 @@
+package com.dinvale.modelpool.runtime;
+
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Loads a synthetic model in a spare process and sends it requests over a socket, until the JVM has linked and compiled
+ * the code that every runtime shares. A replica would otherwise do that in the first seconds of a surge.
+ */
+final class SpareWarmUp {
+    /** The JVM compiles a method after 256 calls, and drops the compilation if the calls end before its turn. */
+    private static final int REQUEST_COUNT = 512;
+
+    private static final String HEADER = "{\"compute_ms\": 0.3, \"compute\": \"wait\"}\n";
+    private static final int BUFFER_BYTES = 4096;
+
+    private SpareWarmUp() {}
+
+    /** {@code server} serves the requests from a socket with a runner, and returns when that is closed. */
+    static void runRequests(long launchId, BiConsumer<String, BatchRunner> server) throws IOException {
+        Path artifact = Files.writeString(Path.of(launchId + ".warm-up"), HEADER);
+        String socketName = launchId + ".sock";
+        try (ServerSocketChannel listener =
+                ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(UnixDomainSocketAddress.of(socketName))) {
+            ProcessMemory.recordBase();
+            BatchRunner runner =
+                    new BatchRunner(new SyntheticModel(artifact, BUFFER_BYTES), null, ModelRuntime.SYNTHETIC);
+            Files.delete(artifact);
+            Thread.ofPlatform().name("warm-up").daemon().start(() -> server.accept(socketName, runner));
+            try (SocketChannel socket = listener.accept()) {
+                Files.delete(Path.of(socketName));
+                sendRequests(socket);
+            }
+        }
+    }
+
+    private static void sendRequests(SocketChannel socket) throws IOException {
+        List<Tensor> inputs = List.of(Tensor.createBytes("input", new byte[100]));
+        int inputBytes = TensorBatch.getEncodedSize(inputs);
+        ByteBuffer request = ByteBuffer.allocateDirect(BUFFER_BYTES)
+                .putInt(3 * Integer.BYTES + inputBytes)
+                .put(ModelProtocol.REQUEST)
+                .putInt(1)
+                .putInt(1)
+                .putInt(inputBytes);
+        TensorBatch.encodeTensors(inputs, request);
+        request.flip();
+        ByteBuffer reply = ByteBuffer.allocateDirect(BUFFER_BYTES);
+        readFrame(socket, reply, ModelProtocol.HELLO);
+        for (int index = 0; index < REQUEST_COUNT; index++) {
+            socket.write(request.rewind());
+            readFrame(socket, reply, ModelProtocol.RESULT);
+        }
+    }
+
+    /** A frame this small arrives whole. */
+    private static void readFrame(SocketChannel socket, ByteBuffer frame, byte expectedKind) throws IOException {
+        if (socket.read(frame.clear()) < 0 || frame.get(Integer.BYTES) != expectedKind) {
+            throw new EOFException("the warm-up has received no frame of kind " + expectedKind);
+        }
+    }
+}
