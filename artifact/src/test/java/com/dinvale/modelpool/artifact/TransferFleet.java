@@ -260,6 +260,16 @@ public final class TransferFleet implements AutoCloseable {
                     .build()));
         }
 
+        void setUnreservedBytes(long byteCount) {
+            CompletableFuture<Boolean> released = new CompletableFuture<>();
+            runOnLoop(() -> artifacts.setUnreservedBytes(byteCount, () -> released.complete(true)));
+            released.join();
+        }
+
+        long getResidentImageBytes() {
+            return artifacts.getResidentImageBytes();
+        }
+
         void prefetch(ApprovedArtifact artifact) {
             runOnLoop(() -> artifacts.prefetchArtifact(artifact));
         }

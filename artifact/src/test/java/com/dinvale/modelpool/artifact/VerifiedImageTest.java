@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,19 +108,6 @@ class VerifiedImageTest {
         }
     }
 
-    @Test
-    void copyUnmapsTheResidentFileInOrderToReuseItsPages() throws IOException {
-        artifact = fleet.pushArtifact(LARGE_BYTES, 1);
-        worker.prefetch(artifact);
-        TransferFleet.waitUntil(() -> readMappedBytes(artifact, "Rss") >= LARGE_BYTES);
-
-        try (FileChannel _ = FileChannel.open(worker.getCachedFile(artifact, ""), WRITE)) {
-            assertSealed(worker.loadImage(worker.acquire(artifact, Priority.BULK)));
-        }
-
-        TransferFleet.waitUntil(() -> readMappedBytes(artifact, "Size") == 0);
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {30 << 20, LARGE_BYTES - 1, LARGE_BYTES})
     void largeFileThatWasChangedCostsARefetch(int offset) throws IOException {
@@ -174,19 +162,64 @@ class VerifiedImageTest {
         assertThat(readMappedBytes(artifact, "Locked")).isZero();
     }
 
-    @Test
-    void unusedFileIsResidentUntilItsEviction() throws IOException {
-        artifact = fleet.pushArtifact(LARGE_BYTES, 1);
+    private Path prefetchImage(int sizeBytes) throws IOException {
+        worker.setUnreservedBytes(1 << 30);
+        artifact = fleet.pushArtifact(sizeBytes, 1);
         worker.prefetch(artifact);
-        TransferFleet.waitUntil(() -> readMappedBytes(artifact, "Rss") >= LARGE_BYTES);
+        Path file = worker.getCachedFile(artifact, "");
+        TransferFleet.waitUntil(() -> Files.exists(file) && worker.getResidentImageBytes() == sizeBytes);
+        return file;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SMALL_BYTES, LARGE_BYTES})
+    void loadOfAResidentImageReadsNoFile(int sizeBytes) throws IOException {
+        Path file = prefetchImage(sizeBytes);
+        // The image is complete a moment after its last byte.
+        LockSupport.parkNanos(300_000_000);
+
+        Files.move(fleet.writeFile(sizeBytes, 2), file, StandardCopyOption.REPLACE_EXISTING);
+
+        assertApproved(worker.loadImage(worker.acquire(artifact, Priority.BULK)));
+        assertThat(worker.readCounter("corrupt.files")).isZero();
+        assertThat(worker.getResidentImageBytes()).isZero();
+    }
+
+    @Test
+    @Timeout(30)
+    void writerEndsAResidentImageWithoutWaitingForTheKernelsTimeout() throws IOException {
+        TransferFleet.corruptFile(prefetchImage(LARGE_BYTES), 30 << 20);
+
+        assertApproved(worker.loadImage(worker.acquire(artifact, Priority.BULK)));
+    }
+
+    @Test
+    void residentImageFollowsTheUnreservedMemoryAndTheCache() throws IOException {
+        prefetchImage(LARGE_BYTES);
+        worker.setUnreservedBytes(LARGE_BYTES);
+        assertThat(worker.getResidentImageBytes()).isZero();
+        assertThat(readMappedBytes(artifact, "Size")).isZero();
 
         worker.stop();
-        TransferFleet.waitUntil(() -> readMappedBytes(artifact, "Size") == 0);
         startWorker(LARGE_BYTES);
-        TransferFleet.waitUntil(() -> readMappedBytes(artifact, "Rss") >= LARGE_BYTES);
+        worker.setUnreservedBytes(2L * LARGE_BYTES);
+        TransferFleet.waitUntil(() -> worker.getResidentImageBytes() == LARGE_BYTES);
 
         worker.load(fleet.pushArtifact(SMALL_BYTES, 2));
-        TransferFleet.waitUntil(() -> readMappedBytes(artifact, "Size") == 0);
+        TransferFleet.waitUntil(() -> worker.getResidentImageBytes() == 0);
+    }
+
+    @Test
+    void fileThatChangedWhileTheWorkerWasDownGetsNoResidentImage() throws IOException {
+        Path file = prefetchImage(LARGE_BYTES);
+        worker.stop();
+        TransferFleet.corruptFile(file, 30 << 20);
+
+        startWorker(Long.MAX_VALUE);
+        worker.setUnreservedBytes(1 << 30);
+
+        TransferFleet.waitUntil(() -> !Files.exists(file));
+        assertApproved(worker.loadImage(worker.acquire(artifact, Priority.BULK)));
     }
 
     /** Sums a field of {@code smaps} over this test's mappings of the cached file. */

@@ -119,6 +119,7 @@ public final class WorkerNode implements RunningNode {
                 listModelJavaOptions(),
                 findCacheDirectory());
         processes = new ModelProcesses(loop, command, isolation, settings.loadTimeout());
+        processes.shareMemory(artifacts);
         spec = WorkerSpec.newBuilder()
                 .setLinkAddress(node.getAdvertisedAddress(links.getPort()).toString())
                 .setArtifactAddress(artifacts.getAdvertisedAddress().toString())

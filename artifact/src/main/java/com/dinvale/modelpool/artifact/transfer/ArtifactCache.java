@@ -81,14 +81,15 @@ final class ArtifactCache implements Closeable {
         return entries.get(digest);
     }
 
-    List<CacheEntry> listServableEntries() {
-        return entries.values().stream()
-                .filter(entry -> entry.isComplete() && !entry.isDamaged())
-                .toList();
+    List<CacheEntry> listUndamagedEntries() {
+        return entries.values().stream().filter(entry -> !entry.isDamaged()).toList();
     }
 
     List<String> listServableDigests() {
-        return listServableEntries().stream().map(CacheEntry::getDigest).toList();
+        return listUndamagedEntries().stream()
+                .filter(CacheEntry::isComplete)
+                .map(CacheEntry::getDigest)
+                .toList();
     }
 
     long getUsedBytes() {

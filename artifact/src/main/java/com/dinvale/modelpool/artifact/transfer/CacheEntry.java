@@ -55,6 +55,7 @@ final class CacheEntry {
     private ChunkListener chunkListener = (approved, index, data) -> {};
     private boolean complete;
     private boolean damaged;
+    private boolean prefetched;
 
     CacheEntry(Path directory, String digest, long sizeBytes, boolean complete) {
         this.digest = digest;
@@ -84,6 +85,15 @@ final class CacheEntry {
     /** Returns whether the file has been found corrupt while a replica uses it. */
     boolean isDamaged() {
         return damaged;
+    }
+
+    /** Returns whether a prefetch has brought the file, and no replica has loaded it since. */
+    boolean isPrefetched() {
+        return prefetched;
+    }
+
+    void setPrefetched(boolean next) {
+        prefetched = next;
     }
 
     boolean hasChunk(int index) {

@@ -15,11 +15,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ImageLoad {
     /** Four threads hash about 5 GB/s, which is more than a disk delivers. */
-    private static final int MAX_THREAD_COUNT = 4;
+    static final int MAX_THREAD_COUNT = 4;
 
     /** Less work than this is not worth the start of a thread. */
     private static final long MIN_BYTES_PER_THREAD = 32 << 20;
@@ -45,16 +47,16 @@ final class ImageLoad {
     private static final Logger LOG = LoggerFactory.getLogger(ImageLoad.class);
 
     private final Executor loop;
-    private final Runnable copyListener;
     private final ApprovedArtifact artifact;
     private final CompletableFuture<VerifiedImage> result;
     private final MemoryFile copy;
     private final ThreadPoolExecutor threads;
     private final Set<Integer> writtenChunks = ConcurrentHashMap.newKeySet();
     private final AtomicInteger backlog = new AtomicInteger();
-    private final AtomicInteger verifiedBlockCount = new AtomicInteger();
+    private final AtomicLong residentBytes = new AtomicLong();
     private CompletableFuture<?> pendingWork = CompletableFuture.completedFuture(null);
     private volatile @Nullable LeasedFile leasedFile;
+    private boolean reading;
 
     private interface BlockVisitor {
         void visitBlock(int firstIndex, int endIndex) throws IOException;
@@ -69,23 +71,22 @@ final class ImageLoad {
         }
     }
 
-    /** {@code result} completes on the loop, where {@code copyListener} also runs if a large file must be copied. */
+    /** {@code result} completes on the loop. */
     ImageLoad(
             Executor loop,
             Runnable threadInitializer,
-            Runnable copyListener,
+            int maxThreadCount,
             ApprovedArtifact artifact,
             CompletableFuture<VerifiedImage> result)
             throws IOException {
         this.loop = loop;
-        this.copyListener = copyListener;
         this.artifact = artifact;
         this.result = result;
         copy = new MemoryFile(artifact.getDigest());
         int threadCount = Math.clamp(
                 artifact.getSizeBytes() / MIN_BYTES_PER_THREAD,
                 1,
-                Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+                Math.min(maxThreadCount, Runtime.getRuntime().availableProcessors()));
         ThreadFactory factory =
                 Thread.ofPlatform().name("artifact-load").daemon().factory();
         threads = new ThreadPoolExecutor(
@@ -122,6 +123,7 @@ final class ImageLoad {
      * and may be called again with another entry.
      */
     void readRemainingChunks(CacheEntry entry, Consumer<String> damageListener) {
+        reading = true;
         Path file = entry.getFile();
         CompletableFuture<VerifiedImage> verified = findApprovedManifest(entry)
                 .thenCombine(pendingWork, (manifest, unused) -> manifest)
@@ -134,6 +136,7 @@ final class ImageLoad {
         pendingWork = verified.handle((image, cause) -> image);
         verified.whenCompleteAsync(
                 (image, failure) -> {
+                    reading = false;
                     if (failure == null) {
                         result.complete(image);
                     } else if (failure.getCause() instanceof DamageException damage) {
@@ -169,9 +172,6 @@ final class ImageLoad {
         leasedFile = leased;
         AtomicInteger nextIndex = new AtomicInteger();
         if (leased == null) {
-            if (isMappable()) {
-                loop.execute(copyListener);
-            }
             return runReaders(() -> copyBlocks(file, manifest, nextIndex)).thenApply(unused -> sealCopy());
         }
         return runReaders(() -> verifyMapping(leased.getMapping(), manifest, nextIndex))
@@ -194,6 +194,7 @@ final class ImageLoad {
             visitBlocks(manifest, nextIndex, (firstIndex, endIndex) -> {
                 MemorySegment block = mapping.mapBlock(manifest.getChunkOffset(firstIndex));
                 verifyBlock(manifest, firstIndex, endIndex, block.asByteBuffer());
+                residentBytes.addAndGet(block.byteSize());
             });
         } catch (IOException | InternalError e) {
             throw new DamageException(e.toString());
@@ -227,7 +228,6 @@ final class ImageLoad {
                 index < manifest.getChunkCount() && !result.isDone();
                 index = nextIndex.getAndAdd(chunksPerBlock)) {
             visitor.visitBlock(index, Math.min(index + chunksPerBlock, manifest.getChunkCount()));
-            verifiedBlockCount.incrementAndGet();
         }
     }
 
@@ -257,7 +257,7 @@ final class ImageLoad {
     private void writeChunk(ChunkManifest manifest, int index, ByteBuf data) {
         try {
             copy.writeBytes(data.nioBuffer(), manifest.getChunkOffset(index));
-            writtenChunks.add(index);
+            residentBytes.addAndGet(writtenChunks.add(index) ? manifest.getChunkLength(index) : 0);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -271,8 +271,31 @@ final class ImageLoad {
         }
     }
 
-    int getVerifiedBlockCount() {
-        return verifiedBlockCount.get();
+    ApprovedArtifact getArtifact() {
+        return artifact;
+    }
+
+    CompletableFuture<VerifiedImage> getResult() {
+        return result;
+    }
+
+    /** Returns the bytes that have been verified so far. May be called from any thread. */
+    long getResidentBytes() {
+        return residentBytes.get();
+    }
+
+    boolean isReading() {
+        return reading;
+    }
+
+    boolean isLeased() {
+        return leasedFile != null;
+    }
+
+    /** Returns whether the image is complete, and has held only the approved bytes since. */
+    boolean isVerified() {
+        return result.state() == Future.State.SUCCESS
+                && result.resultNow().unchanged().getAsBoolean();
     }
 
     boolean isDone() {
@@ -283,10 +306,10 @@ final class ImageLoad {
         result.completeExceptionally(failure);
     }
 
-    /** Cancels the load, or gives up the image. */
-    void close() {
+    /** Cancels the load, or gives up the image. The future completes when its memory is free. */
+    CompletableFuture<?> close() {
         result.cancel(false);
-        pendingWork.thenRunAsync(this::closeFiles, threads);
+        return pendingWork.thenRunAsync(this::closeFiles, threads);
     }
 
     private void closeFiles() {

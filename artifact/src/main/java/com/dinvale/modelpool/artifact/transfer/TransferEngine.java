@@ -36,7 +36,7 @@ public final class TransferEngine {
     private final Map<String, CompletableFuture<Path>> prefetches = new HashMap<>();
 
     private final ArtifactCache cache;
-    private final ResidentFiles residentFiles;
+    private final ResidentImages residentImages;
     private final ChunkVerifier verifier;
     private final Downloader downloader;
     private final PeerServer server;
@@ -58,7 +58,7 @@ public final class TransferEngine {
         this.loop = loop;
         this.settings = settings;
         this.tracker = tracker;
-        residentFiles = new ResidentFiles(threadInitializer);
+        residentImages = new ResidentImages(loop, threadInitializer, this::removeCorruptEntry);
         try {
             cache = new ArtifactCache(
                     node.dataDirectory(), settings.cacheBytes(), demands::containsKey, this::reportDropped);
@@ -68,7 +68,7 @@ public final class TransferEngine {
                     "cannot open the artifact cache in " + node.dataDirectory() + ": " + e, e);
         }
         while (!settings.cacheEnabled() && cache.evictEntry()) {}
-        updateResidentFiles();
+        updateResidentImages();
         Transport transport = new Transport(loop, node.security());
         verifier = new ChunkVerifier(loop, budget, threadInitializer);
         downloader = new Downloader(
@@ -115,7 +115,7 @@ public final class TransferEngine {
     /** Verifies the artifact, and completes {@code image}. The caller must hold a lease on {@code digest}. */
     public void loadImage(String digest, Runnable threadInitializer, CompletableFuture<VerifiedImage> image) {
         Objects.requireNonNull(demands.get(digest), digest).addImage(threadInitializer, image);
-        updateResidentFiles();
+        updateResidentImages();
     }
 
     @SuppressWarnings("UndefinedEquals") // An image is identified by its future.
@@ -123,7 +123,7 @@ public final class TransferEngine {
         Demand demand = demands.get(digest);
         if (demand != null && demand.images.containsKey(image)) {
             demand.images.remove(image).close();
-            demand.releasePageCache();
+            updateResidentImages();
         }
     }
 
@@ -131,19 +131,36 @@ public final class TransferEngine {
     public long sampleProgress(String digest, CompletableFuture<VerifiedImage> image) {
         Demand demand = demands.get(digest);
         ImageLoad load = demand == null || demand.fetch != null ? null : demand.images.get(image);
-        return load == null ? loop.getNanos() : load.getVerifiedBlockCount();
+        return load == null ? loop.getNanos() : load.getResidentBytes();
     }
 
     public void freeDiskSpace(long byteCount) {
         cache.freeDiskSpace(byteCount);
     }
 
-    private void updateResidentFiles() {
-        List<CacheEntry> entries = cache.listServableEntries().stream()
-                .filter(entry ->
-                        !demands.containsKey(entry.getDigest()) || !demands.get(entry.getDigest()).pageCacheReleased)
+    /** See {@link ResidentImages#setUnreservedBytes}. */
+    public CompletableFuture<?> setUnreservedBytes(long byteCount) {
+        return residentImages.setUnreservedBytes(byteCount);
+    }
+
+    /** May be called from any thread. */
+    public long getResidentImageBytes() {
+        return residentImages.getResidentBytes();
+    }
+
+    private void updateResidentImages() {
+        List<CacheEntry> entries = cache.listUndamagedEntries().stream()
+                .filter(entry -> !demands.containsKey(entry.getDigest()) || !demands.get(entry.getDigest()).loaded)
                 .toList();
-        residentFiles.updateEntries(entries, demands.values().stream().anyMatch(demand -> !demand.images.isEmpty()));
+        residentImages.setCandidates(entries, demands.values().stream().anyMatch(demand -> !demand.images.isEmpty()));
+    }
+
+    private void removeCorruptEntry(CacheEntry entry, String damage) {
+        if (entry.equals(cache.findEntry(entry.getDigest()))) {
+            LOG.warn("the cached copy of {} is corrupt: {}", entry.getDigest(), damage);
+            metrics.corruptFileCount++;
+            cache.removeEntry(entry);
+        }
     }
 
     /** Fetches {@code artifact} without keeping a lease. A load that lacks cache space cancels the fetch. */
@@ -225,7 +242,7 @@ public final class TransferEngine {
     }
 
     private void reportDropped(String digest) {
-        updateResidentFiles();
+        updateResidentImages();
         if (introduced) {
             tracker.accept(TrackerRequest.newBuilder().addDroppedDigests(digest).build());
         }
@@ -242,7 +259,7 @@ public final class TransferEngine {
     public void close() {
         List.copyOf(demands.values()).forEach(Demand::cancelWork);
         listener.close();
-        residentFiles.close();
+        residentImages.close();
         verifier.close();
         try {
             cache.close();
@@ -259,7 +276,8 @@ public final class TransferEngine {
         private FetchPriority priority = FetchPriority.STANDARD;
         private @Nullable Fetch fetch;
 
-        private boolean pageCacheReleased;
+        /** A replica has taken an image, so no resident one is needed. */
+        private boolean loaded;
 
         Demand(ApprovedArtifact artifact) {
             this.artifact = artifact;
@@ -281,20 +299,25 @@ public final class TransferEngine {
         }
 
         void addImage(Runnable threadInitializer, CompletableFuture<VerifiedImage> image) {
+            loaded = true;
+            CacheEntry entry = cache.findEntry(artifact.getDigest());
+            if (entry != null) {
+                entry.setPrefetched(false);
+                ImageLoad resident = residentImages.takeImage(entry, artifact);
+                if (resident != null) {
+                    images.put(image, resident);
+                    image.complete(resident.getResult().resultNow());
+                    return;
+                }
+            }
             try {
-                ImageLoad load = new ImageLoad(loop, threadInitializer, this::releasePageCache, artifact, image);
+                ImageLoad load = new ImageLoad(loop, threadInitializer, ImageLoad.MAX_THREAD_COUNT, artifact, image);
                 images.put(image, load);
                 continueLoad(load);
             } catch (IOException e) {
                 image.completeExceptionally(new OperationFailedException(
                         "cannot copy " + artifact.getDigest() + " to memory: " + e.getMessage(), e));
             }
-        }
-
-        /** Unmaps the resident file, because its load has ended, or makes a copy that should get those pages. */
-        void releasePageCache() {
-            pageCacheReleased = true;
-            updateResidentFiles();
         }
 
         /** Reads the cached file. A fetch calls this again when it ends. */
@@ -308,10 +331,8 @@ public final class TransferEngine {
                 return;
             }
             load.readRemainingChunks(entry, damage -> {
-                if (entry.equals(cache.findEntry(artifact.getDigest())) && !load.isDone()) {
-                    LOG.warn("the cached copy of {} is corrupt: {}", artifact.getDigest(), damage);
-                    metrics.corruptFileCount++;
-                    cache.removeEntry(entry);
+                if (!load.isDone()) {
+                    removeCorruptEntry(entry, damage);
                 }
                 continueLoad(load);
             });
@@ -331,8 +352,12 @@ public final class TransferEngine {
                 }
                 return;
             }
-            entry.setChunkListener(
-                    (manifest, index, data) -> images.values().forEach(load -> load.offerChunk(manifest, index, data)));
+            entry.setPrefetched(priority == FetchPriority.PREFETCH);
+            updateResidentImages();
+            entry.setChunkListener((manifest, index, data) -> {
+                images.values().forEach(load -> load.offerChunk(manifest, index, data));
+                residentImages.offerChunk(entry, manifest, index, data);
+            });
             fetch = new Fetch(downloader, artifact, priority, entry, failure -> {
                 fetch = null;
                 if (failure != null) {
@@ -360,6 +385,7 @@ public final class TransferEngine {
             List.copyOf(leases).forEach(lease -> lease.complete(entry.getFile()));
             cache.markUsed(entry);
             images.values().forEach(this::continueLoad);
+            updateResidentImages();
         }
 
         private void failLeases(String cause) {
@@ -389,7 +415,7 @@ public final class TransferEngine {
             } else if (entry != null) {
                 cache.removeEntry(entry);
             }
-            updateResidentFiles();
+            updateResidentImages();
         }
     }
 }

@@ -80,6 +80,19 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
         submitTask(() -> engine.freeDiskSpace(byteCount));
     }
 
+    /** Returns the memory of the images that are kept for later loads. */
+    public long getResidentImageBytes() {
+        return engine.getResidentImageBytes();
+    }
+
+    /**
+     * Those images may take a share of {@code byteCount}, which includes what they have. {@code onReleased} runs on the
+     * worker's loop when the excess is free.
+     */
+    public void setUnreservedBytes(long byteCount, Runnable onReleased) {
+        submitTask(() -> engine.setUnreservedBytes(byteCount).thenRunAsync(onReleased, workerLoop));
+    }
+
     /** Limits prefetches to {@code idleCpus}, and other transfers that are not critical to {@code spareCpus}. */
     public void setSpareCpus(double spareCpus, double idleCpus) {
         engine.setSpareCpus(spareCpus, idleCpus);

@@ -58,6 +58,10 @@ final class LoadReservations {
         return availableMemory.getAsLong() - BUFFER_BYTES - sumUnusedBytes();
     }
 
+    boolean hasWaitingLoad() {
+        return !waiting.isEmpty();
+    }
+
     private long sumUnusedBytes() {
         return granted.stream().mapToLong(Reservation::getUnusedBytes).sum();
     }

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.artifact.transfer.WorkerArtifacts;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.runtime.ModelProtocol;
@@ -107,6 +108,14 @@ public final class ModelProcesses implements AutoCloseable {
         List.copyOf(processesByLaunchId.values()).forEach(process -> process.checkHealth(elapsedNanos));
         context.reservations().grantWaitingLoads();
         spares.replaceSpares();
+    }
+
+    /** Lets {@code artifacts} keep images in the memory that no replica may need. */
+    public void shareMemory(WorkerArtifacts artifacts) {
+        ResidentImageMemory memory = new ResidentImageMemory(context.reservations(), artifacts);
+        context.reservations().addReclaimable(memory);
+        memory.updateLimit();
+        loop.scheduleRepeating(ResidentImageMemory.UPDATE_PERIOD_NANOS, memory::updateLimit);
     }
 
     /** Keeps a spare process for {@code model}, and for the others of its kind. */
