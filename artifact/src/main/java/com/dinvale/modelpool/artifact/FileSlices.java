@@ -11,11 +11,16 @@ import java.nio.channels.FileChannel;
 
 /** Reads and sends parts of a file that the caller keeps open. */
 public final class FileSlices {
+    /** By default, each TLS record of 16 KiB gets a buffer and a write of its own, which cost more than its encryption. */
+    private static final int TLS_BATCH_BYTES = 128 << 10;
+
     private FileSlices() {}
 
     /** Returns a message that {@code channel} sends with sendfile, or under TLS a copy of the bytes. */
     public static Object createMessage(Channel channel, FileChannel file, long offset, int length) throws IOException {
-        if (channel.pipeline().get(SslHandler.class) != null) {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (tls != null) {
+            tls.setWrapDataSize(TLS_BATCH_BYTES);
             return readSlice(channel.alloc(), file, offset, length);
         }
         return new DefaultFileRegion(file, offset, length) {
