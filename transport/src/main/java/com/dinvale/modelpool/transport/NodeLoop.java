@@ -3,17 +3,20 @@ package com.dinvale.modelpool.transport;
 import com.dinvale.modelpool.api.Scheduler;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +24,12 @@ import org.slf4j.LoggerFactory;
 public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeLoop.class);
 
-    private final EventLoopGroup group;
+    /** Keeps due times from overflowing. */
+    private static final long MAX_DELAY_NANOS = Long.MAX_VALUE / 4;
+
+    private final long originNanos = System.nanoTime();
+    private final TimerWheel timers = new TimerWheel();
+    private final Queue<Runnable> iterationEndTasks = new ArrayDeque<>();
     private final EventLoop eventLoop;
 
     public NodeLoop(String threadName) {
@@ -30,13 +38,15 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
 
     /** {@code threadPriority} takes effect only in a JVM with {@code -XX:ThreadPriorityPolicy=1}. */
     public NodeLoop(String threadName, int threadPriority) {
-        group = new MultiThreadIoEventLoopGroup(
-                1, new DefaultThreadFactory(threadName, true, threadPriority), EpollIoHandler.newFactory());
-        eventLoop = group.next();
+        eventLoop = new TimedEventLoop(new DefaultThreadFactory(threadName, true, threadPriority));
     }
 
     public EventLoop getEventLoop() {
         return eventLoop;
+    }
+
+    public boolean isCurrentThread() {
+        return eventLoop.inEventLoop();
     }
 
     @Override
@@ -44,14 +54,43 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
         return System.nanoTime();
     }
 
+    /** Any thread may start and cancel a timer. A timer that the loop's task starts runs after the next poll of the sockets. */
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
-        return new ScheduledTask(delayNanos, task);
+        return scheduleFrom(getNanos(), delayNanos, task);
+    }
+
+    /** Like {@link #schedule}, for a caller that has just read {@code nowNanos} from {@link #getNanos}. */
+    public Timer scheduleFrom(long nowNanos, long delayNanos, Runnable task) {
+        ScheduledTask timer =
+                new ScheduledTask(nowNanos - originNanos + Math.max(0, Math.min(delayNanos, MAX_DELAY_NANOS)), task);
+        if (isCurrentThread()) {
+            timers.addEntry(timer);
+        } else {
+            execute(timer::addUnlessCancelled);
+        }
+        return timer;
     }
 
     @Override
     public void execute(Runnable task) {
         eventLoop.execute(task);
+    }
+
+    /**
+     * Runs {@code task} after the events, tasks and timers of the current iteration, before the loop waits again, so that
+     * what they have written can share a system call. Must be called on the loop.
+     */
+    public void runAtIterationEnd(Runnable task) {
+        iterationEndTasks.add(task);
+    }
+
+    static void runAndLogFailure(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            LOG.error("a task of an event loop failed", e);
+        }
     }
 
     /** Runs {@code task} on the loop and waits for it, rethrowing its exception. */
@@ -94,31 +133,103 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     /** Closes every channel of the loop and stops its thread. Must be called from another thread. */
     @Override
     public void close() {
-        group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+        eventLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
 
-    /** One object instead of two capturing lambdas, each of which the nodes' JVM options make a call into the JVM. */
-    private final class ScheduledTask implements Runnable, Timer {
-        private final Runnable task;
-        private final Future<?> future;
+    /** Netty's loop, which also wakes up for {@link #timers} and runs {@link #iterationEndTasks}. */
+    private final class TimedEventLoop extends SingleThreadIoEventLoop {
+        private final Runnable expiryTask = this::expireTimers;
 
-        ScheduledTask(long delayNanos, Runnable task) {
-            this.task = task;
-            future = eventLoop.schedule(this, delayNanos, TimeUnit.NANOSECONDS);
+        /** Added to a time of {@link #timers}, it gives one of Netty's clock. */
+        private final long nettyOffsetNanos = originNanos - ticker().initialNanoTime();
+
+        private long polledNanos;
+
+        TimedEventLoop(ThreadFactory threadFactory) {
+            super(null, threadFactory, EpollIoHandler.newFactory());
         }
 
         @Override
-        public void run() {
-            try {
-                task.run();
-            } catch (RuntimeException | Error e) {
-                LOG.error("timer task failed", e);
+        protected boolean runAllTasks(long timeoutNanos) {
+            boolean ranTask = super.runAllTasks(timeoutNanos);
+            for (Runnable task = iterationEndTasks.poll(); task != null; task = iterationEndTasks.poll()) {
+                runAndLogFailure(task);
+            }
+            return ranTask;
+        }
+
+        @Override
+        protected int runIo() {
+            int eventCount = super.runIo();
+            polledNanos = getNanos() - originNanos;
+            // Behind the waiting tasks, which may hold the reply whose timeout is due.
+            if (timers.hasDueEntry(polledNanos) && !isShuttingDown()) {
+                execute(expiryTask);
+            }
+            return eventCount;
+        }
+
+        private void expireTimers() {
+            timers.expireEntries(polledNanos);
+        }
+
+        @Override
+        protected long deadlineNanos() {
+            long dueNanos = timers.findNextDueNanos();
+            long nettyNanos = nextScheduledTaskDeadlineNanos();
+            if (dueNanos == TimerWheel.NEVER) {
+                return nettyNanos;
+            }
+            // Netty has -1 for no deadline.
+            return Math.clamp(dueNanos + nettyOffsetNanos, 0, nettyNanos < 0 ? Long.MAX_VALUE : nettyNanos);
+        }
+
+        @Override
+        protected long delayNanos(long nowNanos) {
+            long deadlineNanos = deadlineNanos();
+            return deadlineNanos < 0
+                    ? super.delayNanos(nowNanos)
+                    : Math.max(0, deadlineNanos - nettyOffsetNanos - (nowNanos - originNanos));
+        }
+    }
+
+    private final class ScheduledTask extends TimerWheel.Entry implements Timer {
+        private @Nullable Runnable task;
+
+        /** Written only by other threads, because a volatile write would double the cost of a timer. */
+        private volatile boolean cancelledElsewhere;
+
+        ScheduledTask(long dueNanos, Runnable task) {
+            super(dueNanos);
+            this.task = task;
+        }
+
+        void addUnlessCancelled() {
+            if (task != null) {
+                timers.addEntry(this);
+            }
+        }
+
+        @Override
+        void expire() {
+            if (task != null && !cancelledElsewhere) {
+                runAndLogFailure(task);
             }
         }
 
         @Override
         public void cancel() {
-            future.cancel(false);
+            if (isCurrentThread()) {
+                task = null;
+                timers.removeEntry(this);
+            } else {
+                cancelledElsewhere = true;
+                try {
+                    execute(this::cancel);
+                } catch (RejectedExecutionException e) {
+                    LOG.trace("the loop of a cancelled timer has stopped", e);
+                }
+            }
         }
     }
 }

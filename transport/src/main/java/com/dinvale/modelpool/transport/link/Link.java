@@ -1,11 +1,16 @@
 package com.dinvale.modelpool.transport.link;
 
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Queue;
@@ -15,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sending half of a framed connection. Its methods are called on the transport's loop, and hand their work to the
- * connection's loop if that is another one. Writes of one loop iteration share a system call.
+ * connection's loop if that is another one. The small messages of one loop iteration share a buffer, a TLS record and a system call.
  *
  * <p>Messages arrive in order, with one exception on a link that is not a {@linkplain #getPayloadPriority payload link}:
  * a message whose payload exceeds {@link #FRAGMENT_BYTES} travels in fragments, and later small messages overtake it.
@@ -34,7 +39,7 @@ public final class Link<S extends MessageLite> {
     /** A peer that lets more than this accumulate loses its link, unless it is reading large messages. */
     private static final long MAX_PENDING_BYTES = 2L * MAX_MESSAGE_BYTES;
 
-    private static final long STALL_TIMEOUT_SECONDS = 2;
+    private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** On a payload link nothing overtakes, so a fragment only bounds the time before the loop serves other links. */
     private static final int PAYLOAD_LINK_FRAGMENT_BYTES = 256 << 10;
@@ -46,10 +51,19 @@ public final class Link<S extends MessageLite> {
     private record QueuedBody(MessageLite message, ByteBuf body, ByteBuf owner) {}
 
     private final Channel channel;
+    private final NodeLoop loop;
     private final @Nullable Priority payloadPriority;
     private final Queue<QueuedBody> largeBodies = new ArrayDeque<>(1);
     private final Runnable flushTask = this::flushWrites;
     private final AtomicLong largeBodyBytes = new AtomicLong();
+
+    /** The small frames that the channel has not been given yet. */
+    private @Nullable ByteBuf frames;
+
+    /** The bytes of small frames since the last flush, and in the flush before it. */
+    private int batchBytes;
+
+    private int previousBatchBytes;
     private long sentFragmentCount;
     private boolean stallCheckScheduled;
     private final AtomicLong fragmentByteCount = new AtomicLong();
@@ -57,7 +71,8 @@ public final class Link<S extends MessageLite> {
     private boolean closing;
     private volatile boolean closedLocally;
 
-    Link(Channel channel, @Nullable Priority payloadPriority) {
+    Link(Channel channel, NodeLoop loop, @Nullable Priority payloadPriority) {
+        this.loop = loop;
         this.channel = channel;
         this.payloadPriority = payloadPriority;
     }
@@ -73,45 +88,78 @@ public final class Link<S extends MessageLite> {
 
     /** Takes ownership of {@code payload}. On a closed link, the message is dropped. */
     public void send(S message, ByteBuf payload) {
-        if (channel.eventLoop().inEventLoop()) {
+        if (loop.isCurrentThread()) {
             writeMessage(message, payload);
         } else {
-            channel.eventLoop().execute(() -> writeMessage(message, payload));
+            loop.execute(() -> writeMessage(message, payload));
         }
     }
 
     private void writeMessage(S message, ByteBuf payload) {
-        byte[] header = message.toByteArray();
-        int bodyBytes = Integer.BYTES + header.length + payload.readableBytes();
+        int payloadBytes = payload.readableBytes();
+        byte[] head = encodeHead(message, payloadBytes);
+        int bodyBytes = head.length - FRAME_PREFIX_BYTES + payloadBytes;
         if (!acceptBytes(bodyBytes)) {
             payload.release();
             return;
         }
-
-        if (payload.readableBytes() > FRAGMENT_BYTES || (payloadPriority != null && !largeBodies.isEmpty())) {
-            ByteBuf head = channel.alloc()
-                    .ioBuffer(Integer.BYTES + header.length)
-                    .writeInt(header.length)
-                    .writeBytes(header);
-            ByteBuf owner = channel.alloc().compositeDirectBuffer(2).addComponents(true, head, payload);
+        if (payloadBytes > FRAGMENT_BYTES || (payloadPriority != null && !largeBodies.isEmpty())) {
+            ByteBuf header = channel.alloc()
+                    .ioBuffer(bodyBytes - payloadBytes)
+                    .writeBytes(head, FRAME_PREFIX_BYTES, bodyBytes - payloadBytes);
+            ByteBuf owner = channel.alloc().compositeDirectBuffer(2).addComponents(true, header, payload);
             largeBodies.add(new QueuedBody(message, Unpooled.wrappedBuffer(owner.nioBuffers()), owner));
             largeBodyBytes.addAndGet(bodyBytes);
             scheduleStallCheck();
         } else {
-            ByteBuf frame = startFrame(channel.alloc(), bodyBytes)
-                    .writeInt(header.length)
-                    .writeBytes(header);
-            frame.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
+            ByteBuf target = reserveFrame(head.length + payloadBytes).writeBytes(head);
+            if (payloadBytes > 0) {
+                target.writeBytes(payload, payload.readerIndex(), payloadBytes);
+            }
             payload.release();
-            channel.write(frame, channel.voidPromise());
         }
         scheduleFlush();
     }
 
+    /** Returns what precedes the payload in the frame of a whole message. */
+    private static byte[] encodeHead(MessageLite message, int payloadBytes) {
+        int headerBytes = message.getSerializedSize();
+        byte[] head = new byte[FRAME_PREFIX_BYTES + Integer.BYTES + headerBytes];
+        ByteBuffer.wrap(head)
+                .putInt(Integer.BYTES + headerBytes + payloadBytes)
+                .put(WHOLE)
+                .putInt(headerBytes);
+        try {
+            message.writeTo(CodedOutputStream.newInstance(head, head.length - headerBytes, headerBytes));
+        } catch (IOException e) {
+            throw new AssertionError("the array has the message's serialized size", e);
+        }
+        return head;
+    }
+
+    /** Returns {@link #frames} with room for {@code frameBytes}. A link that sends one frame per flush allocates only that. */
+    private ByteBuf reserveFrame(int frameBytes) {
+        if (frames == null || frames.writableBytes() < frameBytes) {
+            writeFrames();
+            int expectedBytes = Math.min(Math.max(batchBytes, previousBatchBytes), FRAGMENT_BYTES);
+            frames = channel.alloc().ioBuffer(Math.max(frameBytes, expectedBytes));
+        }
+        batchBytes += frameBytes;
+        return frames;
+    }
+
+    private void writeFrames() {
+        ByteBuf written = frames;
+        frames = null;
+        if (written != null) {
+            channel.write(written, channel.voidPromise());
+        }
+    }
+
     /** If no byte of {@code message} has left yet, frees its payload and sends {@code substitute} instead, as the last. */
     public void replaceUnsent(S message, S substitute) {
-        if (!channel.eventLoop().inEventLoop()) {
-            channel.eventLoop().execute(() -> replaceUnsent(message, substitute));
+        if (!loop.isCurrentThread()) {
+            loop.execute(() -> replaceUnsent(message, substitute));
             return;
         }
         for (Iterator<QueuedBody> bodies = largeBodies.iterator(); bodies.hasNext(); ) {
@@ -128,15 +176,14 @@ public final class Link<S extends MessageLite> {
 
     /** Encodes {@code message} once, for {@link #sendFrame} on many links. The caller releases the frame. */
     public static ByteBuf encodeFrame(MessageLite message) {
-        byte[] header = message.toByteArray();
-        return startFrame(ByteBufAllocator.DEFAULT, Integer.BYTES + header.length)
-                .writeInt(header.length)
-                .writeBytes(header);
+        byte[] frame = encodeHead(message, 0);
+        return ByteBufAllocator.DEFAULT.ioBuffer(frame.length).writeBytes(frame);
     }
 
     /** Sends a frame from {@link #encodeFrame} on a main link, without copying it or taking ownership. */
     public void sendFrame(ByteBuf frame) {
         if (acceptBytes(frame.readableBytes())) {
+            writeFrames();
             channel.write(frame.retainedDuplicate(), channel.voidPromise());
             scheduleFlush();
         }
@@ -156,30 +203,19 @@ public final class Link<S extends MessageLite> {
         }
         stallCheckScheduled = true;
         long earlierCount = sentFragmentCount;
-        channel.eventLoop()
-                .schedule(
-                        () -> {
-                            stallCheckScheduled = false;
-                            if (sentFragmentCount == earlierCount) {
-                                close();
-                            } else {
-                                scheduleStallCheck();
-                            }
-                        },
-                        STALL_TIMEOUT_SECONDS,
-                        TimeUnit.SECONDS);
+        loop.schedule(STALL_TIMEOUT_NANOS, () -> {
+            stallCheckScheduled = false;
+            if (sentFragmentCount == earlierCount) {
+                close();
+            } else {
+                scheduleStallCheck();
+            }
+        });
     }
 
     /** Returns whether so many large messages wait that the sender should produce no more. Any thread may call this. */
     public boolean isBackedUp() {
         return largeBodyBytes.get() > MAX_MESSAGE_BYTES;
-    }
-
-    private static ByteBuf startFrame(ByteBufAllocator allocator, int bodyBytes) {
-        return allocator
-                .ioBuffer(FRAME_PREFIX_BYTES + bodyBytes)
-                .writeInt(bodyBytes)
-                .writeByte(WHOLE);
     }
 
     /** Returns approximately how many bytes wait for room in the socket. */
@@ -204,7 +240,8 @@ public final class Link<S extends MessageLite> {
     public void close() {
         if (!closedLocally) {
             closedLocally = true;
-            channel.eventLoop().execute(() -> {
+            loop.execute(() -> {
+                writeFrames();
                 discardWrites();
                 channel.flush().close();
             });
@@ -217,6 +254,8 @@ public final class Link<S extends MessageLite> {
 
     void discardWrites() {
         closing = true;
+        ReferenceCountUtil.release(frames);
+        frames = null;
         largeBodies.forEach(queued -> queued.owner().release());
         largeBodies.clear();
         largeBodyBytes.set(0);
@@ -225,13 +264,16 @@ public final class Link<S extends MessageLite> {
     void scheduleFlush() {
         if (!flushScheduled) {
             flushScheduled = true;
-            channel.eventLoop().execute(flushTask);
+            loop.runAtIterationEnd(flushTask);
         }
     }
 
     /** Writes one fragment per loop iteration, so that a small message waits for at most that. */
     private void flushWrites() {
         flushScheduled = false;
+        previousBatchBytes = batchBytes;
+        batchBytes = 0;
+        writeFrames();
         if (!largeBodies.isEmpty() && channel.isWritable()) {
             ByteBuf body = largeBodies.element().body();
             int fragmentBytes = Math.min(
@@ -256,7 +298,7 @@ public final class Link<S extends MessageLite> {
         channel.flush();
         if (!largeBodies.isEmpty() && channel.isWritable() && !flushScheduled) {
             flushScheduled = true;
-            channel.eventLoop().schedule(flushTask, 0, TimeUnit.NANOSECONDS);
+            loop.schedule(0, flushTask);
         }
     }
 }

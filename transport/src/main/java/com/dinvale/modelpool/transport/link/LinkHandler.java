@@ -50,6 +50,7 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
     private final Parser<R> parser;
     private final Set<NodeRole> peerRoles;
     private LinkListener<R, S> listener;
+    private NodeLoop linkLoop;
     private @Nullable Priority payloadPriority;
     private @Nullable Future<?> preambleTimeout;
     private boolean preambleReceived;
@@ -69,16 +70,17 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
         this.parser = parser;
         this.peerRoles = peerRoles;
         this.listener = listener;
+        linkLoop = transport.getLoop();
     }
 
     /** Makes this a payload link, and returns the loop that its connection must be on. */
     NodeLoop assignPayloadLoop(Priority priority) {
         payloadPriority = priority;
-        NodeLoop ioLoop = transport.getIoLoops().selectLoop(priority);
-        if (!ioLoop.equals(transport.getLoop())) {
+        linkLoop = transport.getIoLoops().selectLoop(priority);
+        if (!linkLoop.equals(transport.getLoop())) {
             listener = new CrossLoopListener<>(transport.getLoop(), listener);
         }
-        return ioLoop;
+        return linkLoop;
     }
 
     @Override
@@ -153,7 +155,7 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
             channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PAYLOAD_LINK_IDLE_SECONDS);
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, PAYLOAD_LINK_IDLE_SECONDS * 1000);
         }
-        link = new Link<>(channel, payloadPriority);
+        link = new Link<>(channel, linkLoop, payloadPriority);
         listener.onOpened(link);
     }
 

@@ -8,12 +8,15 @@ import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -71,22 +74,29 @@ class FramePropertiesTest {
     }
 
     private static ByteBuf encodeStream(List<Integer> payloadSizes) {
-        EmbeddedChannel channel = new EmbeddedChannel();
-        Link<GatewayMessage> link = new Link<>(channel, null);
-        payloadSizes.forEach(
-                size -> link.send(LinkTest.createMessage(size), Unpooled.wrappedBuffer(createPayload(size))));
-        do {
-            link.scheduleFlush();
-            channel.runPendingTasks();
-        } while (link.getPendingBytes() > 0);
+        NodeLoop loop = TRANSPORT.getLoop();
         ByteBuf stream = Unpooled.buffer()
                 .writeInt(LinkHandler.MAGIC)
                 .writeShort(LinkHandler.WIRE_VERSION)
                 .writeShort(2);
-        for (Object written : channel.outboundMessages()) {
-            stream.writeBytes(ByteBufUtil.getBytes((ByteBuf) written));
-        }
-        channel.finishAndReleaseAll();
+        // The memory of a fragment is valid only until its write completes.
+        EmbeddedChannel channel = loop.callAndWait(() -> new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void write(ChannelHandlerContext context, Object written, ChannelPromise promise) {
+                stream.writeBytes(((ByteBuf) written).duplicate());
+                context.write(written, promise);
+            }
+        }));
+        Link<GatewayMessage> link = new Link<>(channel, loop, null);
+        payloadSizes.forEach(
+                size -> link.send(LinkTest.createMessage(size), Unpooled.wrappedBuffer(createPayload(size))));
+        CompletableFuture<Long> pendingBytes;
+        do {
+            CompletableFuture<Long> measured = new CompletableFuture<>();
+            loop.execute(() -> loop.runAtIterationEnd(() -> measured.complete(link.getPendingBytes())));
+            pendingBytes = measured;
+        } while (pendingBytes.join() > 0);
+        loop.callAndWait(channel::finishAndReleaseAll);
         return stream;
     }
 

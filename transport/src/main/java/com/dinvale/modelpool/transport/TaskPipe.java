@@ -1,0 +1,72 @@
+package com.dinvale.modelpool.transport;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Passes tasks from one loop to another, in order. The tasks of one iteration of the source share a queue operation and
+ * a wake-up. The target takes a bounded number per iteration, so a flooded pipe delays neither its sockets nor other pipes.
+ */
+public final class TaskPipe implements Executor {
+    /** A longer batch would leave the target idle while the source prepares it. */
+    private static final int MAX_BATCH_SIZE = 32;
+
+    private static final int MAX_TASKS_PER_ITERATION = 4 * MAX_BATCH_SIZE;
+
+    private final NodeLoop source;
+    private final NodeLoop target;
+    private final Queue<List<Runnable>> batches = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean drainScheduled = new AtomicBoolean();
+    private final Runnable publishTask = this::publishBatch;
+    private final Runnable drainTask = this::drainBatches;
+
+    /** Confined to {@link #source}. */
+    private List<Runnable> batch = new ArrayList<>(MAX_BATCH_SIZE);
+
+    public TaskPipe(NodeLoop source, NodeLoop target) {
+        this.source = source;
+        this.target = target;
+    }
+
+    /** Must be called on the source loop. */
+    @Override
+    public void execute(Runnable task) {
+        batch.add(task);
+        if (batch.size() == 1) {
+            source.runAtIterationEnd(publishTask);
+        } else if (batch.size() == MAX_BATCH_SIZE) {
+            publishBatch();
+        }
+    }
+
+    private void publishBatch() {
+        if (!batch.isEmpty()) {
+            batches.add(batch);
+            batch = new ArrayList<>(MAX_BATCH_SIZE);
+            if (drainScheduled.compareAndSet(false, true)
+                    && !target.getEventLoop().isShuttingDown()) {
+                target.execute(drainTask);
+            }
+        }
+    }
+
+    private void drainBatches() {
+        for (int taskCount = 0; taskCount < MAX_TASKS_PER_ITERATION; ) {
+            List<Runnable> tasks = batches.poll();
+            if (tasks == null) {
+                drainScheduled.set(false);
+                if (batches.isEmpty() || !drainScheduled.compareAndSet(false, true)) {
+                    return;
+                }
+            } else {
+                taskCount += tasks.size();
+                tasks.forEach(NodeLoop::runAndLogFailure);
+            }
+        }
+        target.schedule(0, drainTask);
+    }
+}
