@@ -51,7 +51,10 @@ final class AllocationHook {
 
     /** An exception in a method would end the process. */
     interface TensorAllocator {
-        /** Returns a page-aligned address, or 0. */
+        /** The block is to come from the C library instead. */
+        long UNMANAGED = -1;
+
+        /** Returns a page-aligned address, {@link #UNMANAGED}, or 0 to let the allocation fail. */
         long allocateTensor(long byteCount);
 
         /** Returns false for an address that is not from {@link #allocateTensor}. */
@@ -144,9 +147,12 @@ final class AllocationHook {
     /** Stands for {@code aligned_alloc}. */
     @SuppressWarnings("UnusedVariable")
     private static long allocateAligned(long alignment, long byteCount, long unusedThird) {
-        return byteCount < TensorHeap.MIN_TENSOR_BYTES || alignment > PageTable.PAGE_BYTES
-                ? Libc.callLongFunction(ALIGNED_ALLOC, alignment, byteCount, 0, 0)
+        long address = byteCount < TensorHeap.MIN_TENSOR_BYTES || alignment > PageTable.PAGE_BYTES
+                ? TensorAllocator.UNMANAGED
                 : Objects.requireNonNull(allocator).allocateTensor(byteCount);
+        return address == TensorAllocator.UNMANAGED
+                ? Libc.callLongFunction(ALIGNED_ALLOC, alignment, byteCount, 0, 0)
+                : address;
     }
 
     @SuppressWarnings("UnusedMethod") // It is the hook of posix_memalign.

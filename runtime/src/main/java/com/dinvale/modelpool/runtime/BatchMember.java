@@ -47,9 +47,14 @@ final class BatchMember implements Model.OutputSink {
 
     /** Runs this request by itself. Whatever the model throws becomes its error. */
     void runAlone(Model model, RequestControl control) {
+        runAlone(model, control, this);
+    }
+
+    /** {@code observer} must pass the outputs on to this member. */
+    void runAlone(Model model, RequestControl control, Model.OutputSink observer) {
         try {
             control.throwIfCancelled();
-            model.runInference(getRequest(), control, this);
+            model.runInference(getRequest(), control, observer);
         } catch (RuntimeException | LinkageError | OutOfMemoryError e) {
             error = e;
         }

@@ -12,10 +12,12 @@ final class BatchRunner {
     private final Model model;
     private final @Nullable UnpackedArchive archive;
     private final boolean acceptsUndeclared;
+    private final BatchJoiner joiner;
 
     BatchRunner(Model model, @Nullable UnpackedArchive archive, ModelRuntime runtime) {
         this.model = model;
         this.archive = archive;
+        joiner = new BatchJoiner(model);
         acceptsUndeclared = runtime == ModelRuntime.PROCESS;
     }
 
@@ -23,11 +25,11 @@ final class BatchRunner {
         return model.getSuspension();
     }
 
-    /** Gives each of {@code members} its outcome. {@code control} has begun the batch. */
-    void runBatch(List<BatchMember> members, RequestControl control) {
+    /** Gives each of {@code members} its outcome. {@code control} has begun the batch. {@code joins}: they may run as one. */
+    void runBatch(List<BatchMember> members, boolean joins, RequestControl control) {
         for (int runCount = 0; runCount < MAX_RUN_COUNT; runCount++) {
             long evictionCount = getEvictionCount();
-            runOnce(members, control);
+            runOnce(members, joins, control);
             // A page that was read from the disk during the run may have been evicted again before its check.
             if (getEvictionCount() == evictionCount) {
                 return;
@@ -43,7 +45,7 @@ final class BatchRunner {
         }
     }
 
-    private void runOnce(List<BatchMember> members, RequestControl control) {
+    private void runOnce(List<BatchMember> members, boolean joins, RequestControl control) {
         List<BatchMember> valid = new ArrayList<>(members.size());
         for (int index = 0; index < members.size(); index++) {
             if (members.get(index).decodeRequest(model.getSignature(), acceptsUndeclared)) {
@@ -51,7 +53,9 @@ final class BatchRunner {
             }
         }
         try {
-            if (!valid.isEmpty()) {
+            if (joins && valid.size() > 1) {
+                joiner.runBatch(valid, control);
+            } else if (!valid.isEmpty()) {
                 model.runBatch(valid, control);
             }
         } catch (RuntimeException | LinkageError | OutOfMemoryError e) {

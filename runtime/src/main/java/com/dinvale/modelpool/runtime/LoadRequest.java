@@ -7,6 +7,8 @@ import java.nio.file.Path;
  *
  * @param artifact holds the verified bytes only until the load ends, so no result may depend on a later read
  * @param lockableBytes how much of an archive's files may be locked in memory
+ * @param threadCount the slots that one request holds, if the worker has that many
  * @param directory for this replica's files, relative to the working directory; the worker deletes it after the exit
  */
-record LoadRequest(Path artifact, long memoryBytes, long lockableBytes, int slotCount, Path directory) {}
+record LoadRequest(
+        Path artifact, long memoryBytes, long lockableBytes, int slotCount, int threadCount, Path directory) {}

@@ -123,7 +123,11 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
     @Override
     public synchronized long allocateTensor(long byteCount) {
         Registration own = findOwnRequest();
-        if (own == null || own.exceeded) {
+        if (own == null) {
+            // An exception in a helper thread would end the process. Its memory is sampled like any other.
+            return UNMANAGED;
+        }
+        if (own.exceeded) {
             return 0;
         }
         long address = makeRoom(own, byteCount) ? heap.allocateBlock(byteCount) : 0;

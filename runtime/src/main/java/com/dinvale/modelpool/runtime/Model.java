@@ -28,6 +28,11 @@ interface Model {
     /** Returns inputs that match the signature. */
     List<Tensor> createWarmUpInputs();
 
+    /** Returns the threads of this process that compute for requests besides the calling ones. */
+    default List<Integer> getHelperThreadIds() {
+        return List.of();
+    }
+
     /** Follows the warm-up, and precedes the first request. */
     default void finishLoad() {}
 

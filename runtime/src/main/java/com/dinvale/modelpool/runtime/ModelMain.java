@@ -130,11 +130,13 @@ public final class ModelMain {
         long memoryBytes = request.getLong();
         long loadLimitBytes = request.getLong();
         long lockableBytes = request.getLong();
+        int threadsPerRequest = request.getInt();
         LoadRequest load = new LoadRequest(
                 Path.of(UTF_8.decode(request).toString()),
                 memoryBytes,
                 lockableBytes,
                 threadCount,
+                threadsPerRequest,
                 Path.of(Long.toString(launchId)));
         long budgetBytes = memoryBytes + ModelProtocol.RUNTIME_HEADROOM_BYTES;
         long parsedFileBytes = runtime == ModelRuntime.ONNX ? Files.size(load.artifact()) : 0;
@@ -167,6 +169,9 @@ public final class ModelMain {
         output.writeLong(archive == null ? 0 : archive.sumMappedBytes());
         output.writeUTF(loaded.getSuspension().name());
         loaded.getSignature().writeTo(output);
+        for (int threadId : loaded.getHelperThreadIds()) {
+            output.writeInt(threadId);
+        }
         sleepUntil(handOverNanos + loaded.getMinLoadNanos());
         return reply.toByteArray();
     }
@@ -178,7 +183,7 @@ public final class ModelMain {
         RequestControl control = new RequestControl(ThreadIds.getCurrent());
         long startNanos = System.nanoTime();
         control.beginRequest(1, 1, loaded.getSuspension() != ModelProtocol.Suspension.SIGNAL);
-        batchRunner.runBatch(List.of(member), control);
+        batchRunner.runBatch(List.of(member), false, control);
         Throwable error = member.getError();
         if (error instanceof InvalidInputException || error instanceof OperationFailedException) {
             // A signature does not say which values or sizes are valid, so a sound model may reject these inputs.

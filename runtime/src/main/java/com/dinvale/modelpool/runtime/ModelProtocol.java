@@ -43,12 +43,12 @@ public final class ModelProtocol {
     /** First frame of every connection: the 8-byte launch id, the 4-byte thread index and the 4-byte thread id. */
     public static final byte HELLO = 0;
 
-    /** To the process: the 8-byte monotonic time of the hand-over, the 8-byte sizes of the model's memory, of the limit for its load and of what it may lock, and the artifact's path. */
+    /** To the process: the 8-byte monotonic time of the hand-over, the 8-byte sizes of the model's memory, of the limit for its load and of what it may lock, the 4-byte number of threads of a request, and the artifact's path. */
     public static final byte LOAD = 1;
 
     /**
      * From the process: the 8-byte time of a warm-up request, the 8-byte size of the archive's mapped files, the name of a
-     * {@link Suspension}, and a {@link Signature}.
+     * {@link Suspension}, a {@link Signature}, and the 4-byte id of each thread that helps requests to compute.
      */
     public static final byte LOADED = 2;
 
@@ -57,7 +57,7 @@ public final class ModelProtocol {
 
     /**
      * To the process on a request thread's connection: a batch of requests. The body has the 4-byte number of its slots,
-     * the 4-byte number of its requests, the 4-byte size of each, and then the tensor batch of each. The process answers
+     * a 4-byte 1 if the requests may be joined and else 0, the 4-byte number of its requests, the 4-byte size of each, and then the tensor batch of each. The process answers
      * with one frame for each request, in their order, or with one {@link #BATCH_TOO_LARGE}.
      */
     public static final byte REQUEST = 4;

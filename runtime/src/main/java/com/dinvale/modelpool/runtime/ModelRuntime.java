@@ -43,9 +43,7 @@ public enum ModelRuntime {
         return switch (this) {
             case SYNTHETIC -> new SyntheticModel(request.artifact(), request.memoryBytes());
             case ONNX ->
-                new OnnxModel(
-                        archive == null ? request.artifact() : archive.findFile("model.onnx", "*.onnx"),
-                        request.memoryBytes());
+                new OnnxModel(archive == null ? request.artifact() : archive.findFile("model.onnx", "*.onnx"), request);
             case PROCESS -> {
                 if (archive == null) {
                     throw new InvalidInputException("an artifact of the runtime process must be a ZIP archive with a "

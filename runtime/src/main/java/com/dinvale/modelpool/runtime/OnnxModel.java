@@ -16,23 +16,20 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * An ONNX model on ONNX Runtime's CPU provider. A request computes only on its slot's thread. What a load allocates lives
+ * An ONNX model on ONNX Runtime's CPU provider. A request computes on its own thread, and with {@code threads} on a session's helpers too. What a load allocates lives
  * as long as the process.
  */
 final class OnnxModel implements Model {
-    /** {@code ORT_LOGGING_LEVEL_FATAL}, because errors can quote input values. */
-    private static final int LOG_LEVEL = 4;
-
     private final long allocator;
-    private final long session;
+    private final OnnxSessions sessions;
     private final Signature signature;
     private final MemoryMonitor memoryMonitor;
 
-    OnnxModel(Path artifact, long memoryBytes) throws IOException {
-        memoryMonitor = new MemoryMonitor(memoryBytes + ModelProtocol.RUNTIME_HEADROOM_BYTES);
+    OnnxModel(Path artifact, LoadRequest request) throws IOException {
+        memoryMonitor = new MemoryMonitor(request.memoryBytes() + ModelProtocol.RUNTIME_HEADROOM_BYTES);
         try (Arena arena = Arena.ofConfined()) {
             allocator = OrtFunction.GET_DEFAULT_ALLOCATOR.query(arena);
-            session = createSession(artifact, arena);
+            sessions = new OnnxSessions(artifact, request, arena);
             signature = readSignature(arena);
         } catch (InvalidInputException | OperationFailedException e) {
             String advice = String.valueOf(e.getMessage()).contains("External data")
@@ -45,45 +42,12 @@ final class OnnxModel implements Model {
     }
 
     static void initializeRuntime() {
-        long _ = getEnvironment();
+        long _ = OnnxSessions.getEnvironment();
         AllocationHook.warmUp();
     }
 
-    /** Loads the library if need be, and returns the process's one environment. */
-    private static long getEnvironment() {
-        try (Arena arena = Arena.ofConfined()) {
-            long environment = OrtFunction.CREATE_ENV.query(
-                    arena, LOG_LEVEL, arena.allocateFrom("modelpool").address());
-            OrtFunction.DISABLE_TELEMETRY_EVENTS.call(environment);
-            return environment;
-        }
-    }
-
-    private static long createSession(Path artifact, Arena arena) throws IOException {
-        long options = OrtFunction.CREATE_SESSION_OPTIONS.query(arena);
-        OrtFunction.SET_INTRA_OP_NUM_THREADS.call(options, 1);
-        OrtFunction.SET_INTER_OP_NUM_THREADS.call(options, 1);
-        // An arena's free memory could not be released while any request runs. TensorHeap takes its place.
-        OrtFunction.DISABLE_CPU_MEM_ARENA.call(options);
-        // The session would keep a memory pattern for every distinct input shape, without a limit.
-        OrtFunction.DISABLE_MEM_PATTERN.call(options);
-        OrtFunction.SET_SESSION_LOG_SEVERITY_LEVEL.call(options, LOG_LEVEL);
-        long[] arguments = {
-            getEnvironment(), arena.allocateFrom(artifact.toString()).address(), options
-        };
-        try {
-            return OrtFunction.CREATE_SESSION.query(arena, arguments);
-        } catch (InvalidInputException e) {
-            if (!String.valueOf(e.getMessage()).contains(OrtLibrary.DEFAULT_LOCALE)) {
-                throw e;
-            }
-            // Only on demand, because the alias hides the host's other locales.
-            OrtLibrary.provideDefaultLocale();
-            return OrtFunction.CREATE_SESSION.query(arena, arguments);
-        }
-    }
-
     private Signature readSignature(Arena arena) {
+        long session = sessions.getFirst();
         List<Signature.Entry> inputs = new ArrayList<>();
         for (long index = 0; index < OrtFunction.GET_INPUT_COUNT.query(arena, session); index++) {
             long typeInfo = OrtFunction.GET_INPUT_TYPE_INFO.query(arena, session, index);
@@ -108,12 +72,17 @@ final class OnnxModel implements Model {
     }
 
     private String readName(OrtFunction getter, long index, Arena arena) {
-        return OrtLibrary.readText(getter.query(arena, session, index, allocator));
+        return OrtLibrary.readText(getter.query(arena, sessions.getFirst(), index, allocator));
     }
 
     @Override
     public Signature getSignature() {
         return signature;
+    }
+
+    @Override
+    public List<Integer> getHelperThreadIds() {
+        return sessions.getHelperThreadIds();
     }
 
     @Override
@@ -130,6 +99,7 @@ final class OnnxModel implements Model {
         // ONNX Runtime checks for a termination between operators, also within loops.
         Runnable stopAction = () -> OrtFunction.RUN_OPTIONS_SET_TERMINATE.call(options);
         control.setCancelHandler(stopAction);
+        long session = sessions.acquireSession();
         // The registration outlives the outputs, so that no other request is stopped for their memory.
         try (MemoryMonitor.Registration registration =
                         memoryMonitor.registerRequest(control.getThreadId(), stopAction);
@@ -160,6 +130,7 @@ final class OnnxModel implements Model {
             }
             sink.writeOutputs(outputs, ParameterRecords.NONE);
         } finally {
+            sessions.releaseSession(session);
             control.setCancelHandler(null);
             OrtFunction.RELEASE_RUN_OPTIONS.invoke(options);
         }

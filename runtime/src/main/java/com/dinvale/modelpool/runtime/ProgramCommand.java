@@ -38,8 +38,9 @@ final class ProgramCommand {
         String home = homeDirectory.toAbsolutePath().toString();
         environment.putAll(
                 Map.of("HOME", home, "TMPDIR", home, "PYTHONDONTWRITEBYTECODE", "1", "PYTHONUNBUFFERED", "1"));
-        // A request has one slot, so more threads would only take turns.
-        environment.putAll(Map.of("OMP_NUM_THREADS", "1", "OPENBLAS_NUM_THREADS", "1"));
+        // More threads than a request has slots would only take turns.
+        String threads = Integer.toString(Math.min(request.threadCount(), request.slotCount()));
+        environment.putAll(Map.of("OMP_NUM_THREADS", threads, "OPENBLAS_NUM_THREADS", threads));
         environment.putAll(manifest.environment());
         // A JVM would fill a heap of a quarter of the machine with garbage. A later option, or -Xmx, takes precedence.
         environment.merge(
@@ -48,6 +49,7 @@ final class ProgramCommand {
                 (own, added) -> added + " " + own);
         environment.put("MODELPOOL_MEMORY_BYTES", Long.toString(request.memoryBytes()));
         environment.put("MODELPOOL_SOCKET", socket.toString());
+        environment.put("MODELPOOL_THREADS", threads);
         environment.put("MODELPOOL_SLOTS", Integer.toString(request.slotCount()));
         return builder;
     }

@@ -43,6 +43,7 @@ final class RequestLoop {
         BatchRunner runner = runnerSupplier.get();
         meter.startRequest(runner.getSuspension());
         control.beginRequest(number, body.getInt(), runner.getSuspension() != ModelProtocol.Suspension.SIGNAL);
+        boolean joins = body.getInt() != 0;
         int memberCount = body.getInt();
         int offset = body.position() + memberCount * Integer.BYTES;
         for (int index = 0; index < memberCount; index++) {
@@ -50,7 +51,7 @@ final class RequestLoop {
             members.add(new BatchMember(body.slice(offset, inputBytes), new ReplySink(index)));
             offset += inputBytes;
         }
-        runner.runBatch(members, control);
+        runner.runBatch(members, joins, control);
         for (int index = 0; index < memberCount; index++) {
             Throwable error = members.get(index).getError();
             if (error != null) {

@@ -64,6 +64,13 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
         return request;
     }
 
+    /** Returns whether the first dimension of every required input is variable. */
+    public boolean acceptsAnyRowCount() {
+        return listRequiredInputs().stream()
+                .allMatch(input -> !input.ranked()
+                        || (!input.shape().isEmpty() && input.shape().getFirst() < 0));
+    }
+
     List<String> listOutputNames() {
         return outputs.stream().map(Entry::name).toList();
     }

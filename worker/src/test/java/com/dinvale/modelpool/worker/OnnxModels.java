@@ -4,11 +4,17 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnknownFieldSet.Field;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.LongStream;
 
 /** Writes ONNX models by the field numbers of onnx.proto. */
 final class OnnxModels {
+    static final int LOOKUP_SIZE = 1000;
+
+    private static final int INT = 2;
     private static final int FLOAT = 1;
     private static final int INT64 = 7;
     private static final int TEXT = 8;
@@ -55,6 +61,32 @@ final class OnnxModels {
                         5, encode(1, table.size() / Float.BYTES, 2, FLOAT, 8, "table", 9, table),
                         11, encode(1, "index", 2, encode(1, encode(1, INT64))),
                         12, encode(1, "value", 2, encode(1, encode(1, FLOAT)))));
+    }
+
+    /**
+     * The model looks up the INT64 matrix {@code x} in a table of {@link #LOOKUP_SIZE} squares. Its outputs are {@code value},
+     * the same as {@code text} and {@code transposed}, and a {@code constant} of four elements.
+     */
+    static Path writeLookup(Path file) throws IOException {
+        ByteBuffer table = ByteBuffer.allocate(LOOKUP_SIZE * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        LongStream.range(0, LOOKUP_SIZE).forEach(index -> table.putLong(index * index));
+        ByteString squares = ByteString.copyFrom(table.flip());
+        ByteString integers = encode(1, encode(1, INT64));
+        return writeModel(
+                file,
+                encode(
+                        1, encode(1, "table", 1, "x", 2, "value", 4, "Gather"),
+                        1, encode(1, "value", 2, "text", 4, "Cast", 5, encode(1, "to", 3, TEXT, 20, INT)),
+                        1, encode(1, "value", 2, "transposed", 4, "Transpose"),
+                        1, encode(1, "four", 2, "constant", 4, "Identity"),
+                        2, "lookup",
+                        5, encode(1, LOOKUP_SIZE, 2, INT64, 8, "table", 9, squares),
+                        5, encode(1, 4, 2, INT64, 8, "four", 9, squares.substring(0, 4 * Long.BYTES)),
+                        11, encode(1, "x", 2, integers),
+                        12, encode(1, "value", 2, integers),
+                        12, encode(1, "text", 2, encode(1, encode(1, TEXT))),
+                        12, encode(1, "transposed", 2, integers),
+                        12, encode(1, "constant", 2, integers)));
     }
 
     /** The model collects {@code count} rows of the INT64 {@code shape} in a loop, each in an allocation of its own. */

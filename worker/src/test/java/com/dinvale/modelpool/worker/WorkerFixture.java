@@ -185,11 +185,8 @@ final class WorkerFixture implements AutoCloseable {
     /** A critical model gets one exclusive slot. */
     void startLoad(ModelPolicy.Builder model) {
         loop.callAndWait(() -> {
-            policy.addModels(model).setRevision(++sequence);
-            core.applyPolicyExcerpt(new PolicySnapshot(policy.build())
-                    .createExcerpt(policy.getModelsList().stream()
-                            .map(ModelPolicy::getName)
-                            .toList()));
+            policy.addModels(model);
+            publishPolicy();
             core.applyAssignment(Assignment.newBuilder()
                     .setSequence(++sequence)
                     .addReplicas(DesiredReplica.newBuilder()
@@ -199,6 +196,22 @@ final class WorkerFixture implements AutoCloseable {
                     .build());
             return null;
         });
+    }
+
+    /** Replaces the entry of the model that was loaded last. */
+    void changeModel(ModelPolicy.Builder model) {
+        runOnLoop(_ -> {
+            policy.setModels(policy.getModelsCount() - 1, model);
+            publishPolicy();
+        });
+    }
+
+    private void publishPolicy() {
+        core.applyPolicyExcerpt(
+                new PolicySnapshot(policy.setRevision(++sequence).build())
+                        .createExcerpt(policy.getModelsList().stream()
+                                .map(ModelPolicy::getName)
+                                .toList()));
     }
 
     void loadModel(ModelPolicy.Builder model) {

@@ -79,6 +79,16 @@ public final class ParameterRecords {
         return requestId.isEmpty() ? NONE : encodeRecord(REQUEST_ID, requestId.getBytes(UTF_8));
     }
 
+    /** Returns the records before the caller's id, which is the last. */
+    public static ByteBuffer removeRequestId(ByteBuffer records) {
+        ByteBuffer source = records.slice().order(ByteOrder.LITTLE_ENDIAN);
+        int index = 0;
+        while (index + HEADER_BYTES <= source.limit() && source.get(index + HEADER_BYTES - 1) != REQUEST_ID) {
+            index += Short.BYTES + Short.toUnsignedInt(source.getShort(index));
+        }
+        return source.limit(Math.min(index, source.limit()));
+    }
+
     private static byte[] encodeRecord(byte kind, byte[] body) {
         return ByteBuffer.allocate(HEADER_BYTES + body.length)
                 .order(ByteOrder.LITTLE_ENDIAN)

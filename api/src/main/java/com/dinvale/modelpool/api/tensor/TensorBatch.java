@@ -147,6 +147,61 @@ public record TensorBatch(List<Tensor> tensors, List<String> outputNames, ByteBu
         return new Layout(parametersIndex, byteCount);
     }
 
+    /**
+     * Returns the first dimension of every tensor, if two encoded requests differ only in the contents of their tensors
+     * and in their ids. Otherwise, or if the tensors have no common first dimension, it returns 0.
+     */
+    public static long countJoinableRows(
+            int firstBytes, IntUnaryOperator firstReader, int secondBytes, IntUnaryOperator secondReader) {
+        int firstEnd = findLayout(firstBytes, firstReader).requestIdIndex();
+        int secondEnd = findLayout(secondBytes, secondReader).requestIdIndex();
+        long tensorCount = readUnsigned(firstReader, firstEnd, 0, Integer.BYTES);
+        if (tensorCount != readUnsigned(secondReader, secondEnd, 0, Integer.BYTES)) {
+            return 0;
+        }
+        long rowCount = 0;
+        long firstIndex = Integer.BYTES;
+        long secondIndex = Integer.BYTES;
+        for (long tensorIndex = 0; tensorIndex < tensorCount; tensorIndex++) {
+            long rankOffset = Short.BYTES + readUnsigned(firstReader, firstEnd, firstIndex, Short.BYTES) + 1;
+            long rank = readUnsigned(firstReader, firstEnd, firstIndex + rankOffset, 1);
+            long headerBytes = rankOffset + 1 + Integer.BYTES * rank;
+            long dimension = readUnsigned(firstReader, firstEnd, firstIndex + rankOffset + 1, Integer.BYTES);
+            if (rank == 0
+                    || (tensorIndex > 0 && dimension != rowCount)
+                    || headerBytes > Math.min(firstEnd - firstIndex, secondEnd - secondIndex)
+                    || !haveEqualBytes(firstReader, firstIndex, secondReader, secondIndex, headerBytes)) {
+                return 0;
+            }
+            rowCount = dimension;
+            firstIndex += headerBytes;
+            firstIndex += Integer.BYTES + readUnsigned(firstReader, firstEnd, firstIndex, Integer.BYTES);
+            secondIndex += headerBytes;
+            secondIndex += Integer.BYTES + readUnsigned(secondReader, secondEnd, secondIndex, Integer.BYTES);
+        }
+        long trailerBytes = firstEnd - firstIndex;
+        return trailerBytes >= 0
+                        && trailerBytes == secondEnd - secondIndex
+                        && haveEqualBytes(firstReader, firstIndex, secondReader, secondIndex, trailerBytes)
+                ? rowCount
+                : 0;
+    }
+
+    private static boolean haveEqualBytes(
+            IntUnaryOperator firstReader,
+            long firstIndex,
+            IntUnaryOperator secondReader,
+            long secondIndex,
+            long length) {
+        for (int offset = 0; offset < length; offset++) {
+            if (firstReader.applyAsInt((int) firstIndex + offset)
+                    != secondReader.applyAsInt((int) secondIndex + offset)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns {@code byteCount} for a number that ends beyond the batch, which moves an index past its end. */
     private static long readUnsigned(IntUnaryOperator byteReader, int byteCount, long index, int width) {
         if (index + width > byteCount) {

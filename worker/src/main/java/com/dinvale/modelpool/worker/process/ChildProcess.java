@@ -217,8 +217,8 @@ final class ChildProcess {
         return Objects.requireNonNull(process).pid();
     }
 
-    ProcessThrottle createThrottle() {
-        return new ProcessThrottle(Objects.requireNonNull(process), context.isolation());
+    ProcessThrottle createThrottle(List<Integer> helperThreadIds) {
+        return new ProcessThrottle(Objects.requireNonNull(process), context.isolation(), helperThreadIds);
     }
 
     /** Returns the text of {@code /proc/PID/status}, which takes none of the process's sleeping locks, or nothing. */

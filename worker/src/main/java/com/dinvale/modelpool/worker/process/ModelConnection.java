@@ -66,8 +66,8 @@ final class ModelConnection extends ByteToMessageDecoder {
     }
 
     /** Sends a batch, without taking ownership of {@code inputs}. */
-    void writeBatch(int slotCount, List<RequestInput> inputs) {
-        int headerBytes = (2 + inputs.size()) * Integer.BYTES;
+    void writeBatch(int slotCount, boolean joins, List<RequestInput> inputs) {
+        int headerBytes = (3 + inputs.size()) * Integer.BYTES;
         int bodyBytes = headerBytes;
         int copiedBytes = 0;
         for (int index = 0; index < inputs.size(); index++) {
@@ -81,6 +81,7 @@ final class ModelConnection extends ByteToMessageDecoder {
                 .writeInt(bodyBytes)
                 .writeByte(ModelProtocol.REQUEST)
                 .writeInt(slotCount)
+                .writeInt(joins ? 1 : 0)
                 .writeInt(inputs.size());
         for (int index = 0; index < inputs.size(); index++) {
             frame.writeInt(inputs.get(index).getContents().readableBytes());

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.worker.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.proto.InputChecksum;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ReplicaCrash;
@@ -21,11 +22,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private final ReplicaHost.Events events;
     private final ArtifactImage image;
     private final long memoryBytes;
+    private final int threadCount;
+    private final List<Integer> helperThreadIds = new ArrayList<>();
     private final ReplicaMemory memory;
     private final ChildProcess child;
     private final ProgressClock progressClock;
@@ -65,6 +68,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private @Nullable ModelConnection control;
     private @Nullable VerifiedImage artifact;
     private @Nullable RequestRunner runner;
+    private boolean acceptsAnyRowCount;
+    private BatchRule batchRule = BatchRule.NONE;
     private final long createdNanos;
     /** The least {@code memory} with which the archive may be unpacked. */
     private long minMemoryBytes;
@@ -91,6 +96,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         this.events = events;
         this.image = image;
         memoryBytes = model.getMemoryBytes();
+        threadCount = ExecutionShape.fromPolicy(model).threadCount();
         memory = new ReplicaMemory(model, image.getSizeBytes());
         createdNanos = context.loop().getNanos();
         this.child = child;
@@ -226,7 +232,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
                 .writeLong(handOverNanos)
                 .writeLong(memoryBytes)
                 .writeLong(memory.getLoadLimitBytes())
-                .writeLong(memory.getLockableBytes());
+                .writeLong(memory.getLockableBytes())
+                .writeInt(threadCount);
         connection.writeFrame(
                 ModelProtocol.LOAD,
                 request.writeBytes(file.toAbsolutePath().toString().getBytes(UTF_8)));
@@ -271,6 +278,9 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         ByteBufInputStream input = new ByteBufInputStream(body);
         ModelProtocol.Suspension suspension = ModelProtocol.Suspension.valueOf(input.readUTF());
         Signature signature = Signature.readFrom(input);
+        while (body.isReadable()) {
+            helperThreadIds.add(body.readInt());
+        }
         if (reportChangedArtifact()) {
             return;
         }
@@ -287,11 +297,21 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         image.releaseImage();
         context.loop().execute(context.reservations()::grantWaitingLoads);
         runner = new RequestRunner(
-                context, connection, threads, child.createThrottle(), memory, suspension, progressClock);
-        runner.setDeadlineNanos(model.getDeadlineNanos());
+                context, connection, threads, child.createThrottle(helperThreadIds), memory, suspension, progressClock);
+        acceptsAnyRowCount = signature.acceptsAnyRowCount();
+        applyModel();
         child.setPriority(model.getPriority(), CpuRank.selectServingRank(model.getPriority()));
         context.affinityUpdater().run();
         events.onReady(SignatureConverter.convertSignature(signature), warmUpNanos);
+    }
+
+    private void applyModel() {
+        // A model with a fixed first dimension takes no joined request, whatever the policy declares.
+        batchRule = acceptsAnyRowCount
+                ? new BatchRule(ExecutionShape.fromPolicy(model).maxBatchSize())
+                : BatchRule.NONE;
+        getRunner().setJoining(batchRule.joinsRequests());
+        getRunner().setDeadlineNanos(model.getDeadlineNanos());
     }
 
     private long getAgeMillis(long nanos) {
@@ -305,6 +325,21 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     @Override
     public Execution execute(BitSet slotIndexes, List<ByteBuf> inputs, Completion<ByteBuf> completion) {
         return getRunner().execute(slotIndexes, inputs, completion);
+    }
+
+    @Override
+    public int getSlotsPerBatch() {
+        return threadCount;
+    }
+
+    @Override
+    public int getMaxBatchSize() {
+        return batchRule.maxRowCount();
+    }
+
+    @Override
+    public boolean canJoin(ByteBuf first, ByteBuf other, int batchSize) {
+        return batchRule.canJoin(first, other, batchSize);
     }
 
     @Override
@@ -338,7 +373,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         boolean changed = next.getPriority() != model.getPriority();
         model = next;
         if (state == State.READY) {
-            getRunner().setDeadlineNanos(model.getDeadlineNanos());
+            applyModel();
             if (changed) {
                 child.setPriority(model.getPriority(), CpuRank.selectServingRank(model.getPriority()));
             }
@@ -358,9 +393,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     /** Binds the threads that serve no slot: to its exclusive slots while the model loads, and else to the shared ones. */
     void bindThreads(BitSet sharedSlots) {
         if (state == State.READY) {
-            Set<Integer> slotThreadIds =
-                    threads.stream().map(thread -> thread.threadId).collect(Collectors.toSet());
-
+            Set<Integer> slotThreadIds = new HashSet<>(helperThreadIds);
+            threads.forEach(thread -> slotThreadIds.add(thread.threadId));
             child.bindThreads(sharedSlots, slotThreadIds, this::rebindRequestThreads);
         } else if (state != State.STOPPED) {
             child.bindThreads(exclusiveSlots.isEmpty() ? sharedSlots : exclusiveSlots, Set.of(), () -> {});
@@ -369,8 +403,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
 
     /** An earlier binding of the whole process may have included a thread that was not known yet. */
     private void rebindRequestThreads() {
-        threads.forEach(thread -> thread.boundSlots = new BitSet());
-        getRunner().applyStates();
+        getRunner().rebindThreads();
     }
 
     @Override

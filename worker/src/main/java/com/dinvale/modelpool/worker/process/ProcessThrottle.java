@@ -13,9 +13,13 @@ import java.util.List;
 final class ProcessThrottle {
     private final Process process;
     private final CpuIsolation isolation;
+    private final List<Integer> helperThreadIds;
+    private BitSet helperSlots = new BitSet();
     private boolean stopped;
 
-    ProcessThrottle(Process process, CpuIsolation isolation) {
+    /** {@code helperThreadIds} compute for any request, so they run on all slots that the process holds. */
+    ProcessThrottle(Process process, CpuIsolation isolation, List<Integer> helperThreadIds) {
+        this.helperThreadIds = helperThreadIds;
         this.process = process;
         this.isolation = isolation;
     }
@@ -46,10 +50,29 @@ final class ProcessThrottle {
                 bindThread(thread, selectSlots(thread, suspended, heldSlots));
             }
         }
+        if (!stop && !helperThreadIds.isEmpty()) {
+            BitSet slots = heldSlots.isEmpty() ? idleSlots : heldSlots;
+            // Without a request, the helpers sleep wherever they are.
+            if (!slots.isEmpty()) {
+                bindHelpers(isolation.bindsSlots() || suspended ? slots : new BitSet());
+            }
+        }
         // The id of a process that has been reaped may belong to another.
         if (stop != stopped && process.isAlive()) {
             stopped = stop;
             Linux.sendSignal(process.pid(), stop ? Linux.SIGSTOP : Linux.SIGCONT);
+        }
+    }
+
+    /** The helpers' affinity has been changed by someone else. */
+    void forgetHelperSlots() {
+        helperSlots = new BitSet();
+    }
+
+    private void bindHelpers(BitSet slots) {
+        if (!slots.equals(helperSlots) && process.isAlive()) {
+            helperSlots = slots;
+            helperThreadIds.forEach(threadId -> isolation.setAffinity(threadId, slots));
         }
     }
 

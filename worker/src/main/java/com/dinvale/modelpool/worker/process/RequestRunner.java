@@ -47,6 +47,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private final Queue<Probe> probes = new ArrayDeque<>(1);
     private BitSet idleSlots = new BitSet();
     private long deadlineNanos;
+    private boolean joining;
     private long longestResultNanos;
     private long lastCpuWaitNanos;
     private int requestedThreadCount;
@@ -69,6 +70,11 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         this.memory = memory;
         this.suspension = suspension;
         this.progressClock = progressClock;
+    }
+
+    /** Says whether the batches that start from now on consist of requests that may be joined. */
+    void setJoining(boolean next) {
+        joining = next;
     }
 
     void setDeadlineNanos(long nanos) {
@@ -226,7 +232,14 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         }
     }
 
-    void applyStates() {
+    /** Someone else may have changed the affinity of the threads that compute. */
+    void rebindThreads() {
+        threads.forEach(thread -> thread.boundSlots = new BitSet());
+        throttle.forgetHelperSlots();
+        applyStates();
+    }
+
+    private void applyStates() {
         throttle.applyStates(threads, suspension, idleSlots);
         if (throttle.isStopped() && !probes.isEmpty()) {
             List.copyOf(probes).forEach(probe -> context.loop().execute(probe::reply));
@@ -339,6 +352,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private final class Request implements Execution {
         final RequestThread thread;
         final List<RequestInput> inputs;
+        final boolean joins = joining;
         final BatchOutcomes outcomes;
         final Completion<ByteBuf> completion;
         /** Whether it holds a slot, or is detached and has an idle one. */
@@ -381,7 +395,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
                 overlapsCancelled |= requests.get(index).cancelled;
             }
             thread.requestNumber++;
-            thread.connection.writeBatch(thread.slotIndexes.cardinality(), inputs);
+            thread.connection.writeBatch(thread.slotIndexes.cardinality(), joins, inputs);
         }
 
         void releaseInputs() {
