@@ -10,6 +10,7 @@
     <module>testing</module>
     <module>api</module>
     <module>core</module>
+    <module>http2</module>
     <module>transport</module>
     <module>runtime</module>
     <module>artifact</module>

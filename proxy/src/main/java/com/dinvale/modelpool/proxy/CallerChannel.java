@@ -1,74 +1,153 @@
 package com.dinvale.modelpool.proxy;
 
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.client.routing.GatewayResponse;
+import com.dinvale.modelpool.http2.Http2Endpoint;
 import com.dinvale.modelpool.transport.ReceiveDelay;
-import com.dinvale.modelpool.transport.http.LingeringClose;
+import com.dinvale.modelpool.transport.http.Http1ServerConnection;
+import com.dinvale.modelpool.transport.http.Http2Exchange;
+import com.dinvale.modelpool.transport.http.Http2ServerConnection;
+import com.dinvale.modelpool.transport.http.HttpChannels;
+import com.dinvale.modelpool.transport.http.HttpHead;
+import com.dinvale.modelpool.transport.http.HttpService;
+import com.dinvale.modelpool.transport.http.ServerConnection;
+import com.dinvale.modelpool.transport.http.ServerExchange;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.DuplexChannel;
-import java.util.concurrent.Executor;
+import io.netty.handler.codec.http2.Http2Headers;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A caller's socket. It moves to the thread of its calls' lane, so that a call changes no thread, and so that the thread
+ * A caller's connection. It moves to the thread of its calls' lane, so that a call changes no thread, and so that the thread
  * of critical models reads no other caller's bodies.
  */
-final class CallerChannel implements Executor {
+final class CallerChannel implements HttpService {
     /** One read per loop iteration, so that connections take turns. */
     private static final RecvByteBufAllocator READ_ALLOCATOR =
-            new AdaptiveRecvByteBufAllocator(2048, 4096, 128 << 10).maxMessagesPerRead(1);
+            new AdaptiveRecvByteBufAllocator(2048, 4096, 256 << 10).maxMessagesPerRead(1);
+
+    /** The buffer budget bounds memory, so a stream's window only has to cover the bandwidth-delay product. */
+    private static final Http2Endpoint.Settings HTTP2_SETTINGS = new Http2Endpoint.Settings(
+            Http2ServerConnection.MAX_STREAMS, 8 << 20, 16 << 10, /* validatesHeaders= */ true);
+
+    /** Beyond this many on all connections, each still gets {@link #GUARANTEED_STREAMS}. Unread replies count too. */
+    private static final int MAX_TOTAL_STREAMS = 32768;
+
+    private static final int GUARANTEED_STREAMS = 16;
 
     /** A connection with calls of both lanes stays with the critical one. */
     private static final long CRITICAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final ProxyContext context;
     final Channel channel;
-    final LingeringClose lingeringClose;
+    final ServerConnection connection;
     final ReceiveDelay receiveDelay;
 
-    /** Replies whose write has not completed. Their promises belong to the present thread. */
-    int unwrittenCount;
+    /** The calls of this loop iteration. Most have their whole body at its end, and need no timer for their upload. */
+    private final List<RelayedCall> newCalls = new ArrayList<>();
 
+    private final Runnable uploadCheckTask = this::checkUploads;
+    private EventLoop targetLoop;
     private long criticalUntilNanos = System.nanoTime();
     private volatile boolean moving;
 
-    CallerChannel(ProxyContext context, Channel channel) {
+    CallerChannel(ProxyContext context, Channel channel, boolean http2) {
         this.context = context;
         this.channel = channel;
-        lingeringClose = new LingeringClose(channel);
+        targetLoop = channel.eventLoop();
         receiveDelay = new ReceiveDelay(channel);
         channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
+        connection = http2
+                ? new Http2ServerConnection(channel, this, HTTP2_SETTINGS, context.streamCount())
+                : new Http1ServerConnection(channel, this, Http1ServerConnection.MAX_LINE_BYTES);
+    }
+
+    @Override
+    public void startRequest(ServerExchange exchange, HttpHead head) {
+        Http2Headers headers = head.toHttp2Headers();
+        if (!(exchange instanceof Http2Exchange stream)) {
+            new OpenRequest(this, exchange).start(headers);
+            return;
+        }
+        Http2ServerConnection http2 = stream.getConnection();
+        if (http2.getStreamCount() > GUARANTEED_STREAMS && http2.countServerStreams() > MAX_TOTAL_STREAMS) {
+            stream.refuseStream();
+            return;
+        }
+        boolean single = RelayedCall.GRPC_INFER_PATH.contentEquals(head.getTarget()) || !RelayedCall.isGrpc(headers);
+        OpenRequest request = single ? new OpenRequest(this, stream) : new MessageStream(this, stream, headers);
+        request.start(headers);
+        if (http2.needsIdleConnection()) {
+            request.failForShutdown();
+        }
+    }
+
+    @Override
+    public void refuseMalformed(ServerExchange exchange, int status, Failure failure) {
+        GatewayResponse response = OwnReplies.encodeFailure(failure, /* grpc= */ false);
+        exchange.writeReply(response.headers().status(Integer.toString(status)), response.body(), null);
+    }
+
+    @Override
+    public void setBlocked(boolean blocked) {
+        HttpChannels.setReading(channel, !blocked);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        channel.eventLoop().execute(() -> runOnChannel(task));
+    }
+
+    boolean isAccessible() {
+        return !moving && channel.eventLoop().inEventLoop();
     }
 
     /** Runs {@code task} on the channel's thread, at once if that is the present one. */
-    @Override
-    public void execute(Runnable task) {
-        if (!moving && channel.eventLoop().inEventLoop()) {
+    void runOnChannel(Runnable task) {
+        if (isAccessible()) {
             task.run();
         } else {
-            executeLater(task);
+            execute(task);
         }
     }
 
-    void executeLater(Runnable task) {
-        channel.eventLoop().execute(() -> execute(task));
+    /** Calls {@link RelayedCall#checkUpload} at the end of this loop iteration. */
+    void watchUpload(RelayedCall call) {
+        newCalls.add(call);
+        if (newCalls.size() == 1) {
+            execute(uploadCheckTask);
+        }
     }
 
-    /** Called when the lane of a call is known. */
-    void followLane(boolean critical) {
-        long nowNanos = System.nanoTime();
+    private void checkUploads() {
+        for (int index = 0; index < newCalls.size(); index++) {
+            newCalls.get(index).checkUpload();
+        }
+        newCalls.clear();
+        moveIfNeeded();
+    }
+
+    /** Called when the lane of a call that arrived at {@code arrivalNanos} is known. */
+    void followLane(boolean critical, long arrivalNanos) {
         if (critical) {
-            criticalUntilNanos = nowNanos + CRITICAL_MEMORY_NANOS;
+            criticalUntilNanos = arrivalNanos + CRITICAL_MEMORY_NANOS;
         }
-        EventLoop target = context.router().getLoop(nowNanos - criticalUntilNanos < 0);
-        if (!target.inEventLoop()) {
-            executeLater(() -> moveTo(target));
-        }
+        targetLoop = context.router().getLoop(arrivalNanos - criticalUntilNanos < 0);
     }
 
-    private void moveTo(EventLoop target) {
-        if (target.inEventLoop() || !canMove()) {
+    @Override
+    public void onWritten() {
+        moveIfNeeded();
+    }
+
+    private void moveIfNeeded() {
+        EventLoop target = targetLoop;
+        if (target.inEventLoop() || moving || !canMove()) {
             return;
         }
         moving = true;
@@ -80,9 +159,8 @@ final class CallerChannel implements Executor {
     }
 
     private boolean canMove() {
-        return unwrittenCount == 0
-                && channel.isActive()
-                && !((DuplexChannel) channel).isInputShutdown()
-                && !lingeringClose.isStarted();
+        return !connection.hasPendingWrites()
+                && !connection.isClosing()
+                && !((DuplexChannel) channel).isInputShutdown();
     }
 }

@@ -1,43 +1,59 @@
 package com.dinvale.modelpool.proxy;
 
+import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.client.routing.GatewayResponse;
+import com.dinvale.modelpool.transport.http.RequestListener;
+import com.dinvale.modelpool.transport.http.ServerExchange;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A caller's request, from its headers until its reply is written. Confined to the thread of its channel. */
-abstract class OpenRequest {
+sealed class OpenRequest implements RequestListener permits MessageStream {
     /** The longest time to send a body or to read a reply, as at a gateway. */
     static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
 
-    static final String SHUTDOWN_DETAIL = "this proxy is shutting down";
-
     final CallerChannel caller;
-    private @Nullable RelayedCall call;
-    private long transferStartNanos = System.nanoTime();
-    private boolean closed;
+    private final ServerExchange exchange;
 
-    OpenRequest(CallerChannel caller) {
+    /** Null once it has its reply. */
+    private @Nullable RelayedCall call;
+
+    /** The first check of the timeout that found no call; 0 if there was none since the last call. */
+    private long transferStartNanos;
+
+    OpenRequest(CallerChannel caller, ServerExchange exchange) {
         this.caller = caller;
-        caller.context.openCallCount().incrementAndGet();
+        this.exchange = exchange;
+    }
+
+    final void start(Http2Headers headers) {
+        caller.context.openCallCount().increment();
+        exchange.setListener(this);
+        readHeaders(headers);
+    }
+
+    void readHeaders(Http2Headers headers) {
+        startCall(headers);
+        exchange.allowBody(/* critical= */ false);
+    }
+
+    final void startCall(Http2Headers headers) {
+        transferStartNanos = 0;
+        call = new RelayedCall(this, headers);
+        call.start();
     }
 
     /** Takes ownership of the body of {@code response}. */
-    abstract void writeReply(GatewayResponse response);
+    final void finishCall(GatewayResponse response) {
+        call = null;
+        writeReply(response);
+    }
 
-    /** Ends a request whose caller neither sends nor reads. */
-    abstract void abort();
-
-    final void startCall(Http2Headers headers) {
-        call = new RelayedCall(caller, headers, response -> {
-            call = null;
-            transferStartNanos = System.nanoTime();
-            writeReply(response);
-        });
-        call.start();
+    void writeReply(GatewayResponse response) {
+        exchange.writeReply(response.headers(), response.body(), response.trailers());
     }
 
     final boolean hasCall() {
@@ -45,7 +61,8 @@ abstract class OpenRequest {
     }
 
     /** Does nothing after an early reply. */
-    final void appendBody(ByteBuf data, boolean last) {
+    @Override
+    public void readBody(ByteBuf data, boolean last) {
         if (call != null && data.isReadable()) {
             call.appendBody(data);
         }
@@ -54,36 +71,35 @@ abstract class OpenRequest {
         }
     }
 
-    final void refuse(Reason reason, int httpStatus, String detail) {
+    @Override
+    public final void refuseBody(Failure failure) {
         if (call != null) {
-            call.refuse(reason, httpStatus, detail);
+            call.refuseUpload(failure);
         }
     }
 
-    /** Ends a request whose body is incomplete. */
-    final void refuseForShutdown() {
-        refuse(Reason.DRAINING, Reason.DRAINING.getHttpStatus(), SHUTDOWN_DETAIL);
-    }
-
-    final void trackWrite(ChannelFuture written) {
-        caller.unwrittenCount++;
-        written.addListener(done -> caller.unwrittenCount--);
-    }
-
-    final void checkTimeout(long nowNanos) {
-        if (call == null && nowNanos - transferStartNanos > TRANSFER_TIMEOUT.toNanos()) {
-            abort();
+    /** The router ends the calls whose bodies are complete. */
+    @Override
+    public final void failForShutdown() {
+        if (call != null && call.isUploading()) {
+            call.refuse(Reason.DRAINING, "this proxy is shutting down");
         }
     }
 
-    /** The reply is written, or the caller has gone. */
-    final void close() {
-        if (!closed) {
-            closed = true;
-            caller.context.openCallCount().decrementAndGet();
-            if (call != null) {
-                call.cancel();
-            }
+    @Override
+    public final void checkTimeout(long nowNanos) {
+        if (call == null && transferStartNanos == 0) {
+            transferStartNanos = nowNanos;
+        } else if (call == null && nowNanos - transferStartNanos > TRANSFER_TIMEOUT.toNanos()) {
+            exchange.abort();
+        }
+    }
+
+    @Override
+    public final void close() {
+        caller.context.openCallCount().decrement();
+        if (call != null) {
+            call.cancel();
         }
     }
 }

@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.HttpConversionUtil;
 
 /** Encodes the replies that the proxy gives itself, as a gateway would. */
 final class OwnReplies {
@@ -62,6 +61,6 @@ final class OwnReplies {
     }
 
     static GatewayResponse convertResponse(FullHttpResponse response) {
-        return new GatewayResponse(HttpConversionUtil.toHttp2Headers(response, false), response.content(), null);
+        return new GatewayResponse(HttpReply.convertHeaders(response), response.content(), null);
     }
 }

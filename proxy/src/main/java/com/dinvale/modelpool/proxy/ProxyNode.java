@@ -15,6 +15,7 @@ import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.http.ConnectionDrain;
 import com.dinvale.modelpool.transport.http.ListenerDrain;
+import com.dinvale.modelpool.transport.http.ServerConnection;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
@@ -28,8 +29,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +53,7 @@ public final class ProxyNode implements RunningNode {
     private final List<NodeLoop> loops;
     private final NodeLoop acceptLoop;
     private final ProxyContext context;
-    private final Set<CallerConnection> connections = ConcurrentHashMap.newKeySet();
+    private final Set<CallerChannel> connections = ConcurrentHashMap.newKeySet();
     private final Transport.Listener httpListener;
     private final Transport.Listener grpcListener;
     private int loggedReadyCount = -1;
@@ -102,16 +103,15 @@ public final class ProxyNode implements RunningNode {
                 new RequestHeapBudget(REQUEST_HEAP_BYTES),
                 new LocalEndpoints(router, settings.security(), () -> !draining, new ProxyMetrics(router, budget)),
                 !settings.allowAnonymous() && !listenAddress.getAddress().isLoopbackAddress(),
+                new LongAdder(),
                 new AtomicInteger());
         router.awaitFirstConnection();
         if (settings.warmUpLimit().isPositive()) {
             warmUp();
         }
         Transport transport = new Transport(acceptLoop, settings.security());
-        httpListener = listen(
-                transport, settings.httpAddress(), TlsCredentials.Usage.HTTP_SERVER, Http1CallerConnection::install);
-        grpcListener = listen(
-                transport, settings.grpcAddress(), TlsCredentials.Usage.GRPC_SERVER, Http2CallerConnection::install);
+        httpListener = listen(transport, settings.httpAddress(), TlsCredentials.Usage.HTTP_SERVER);
+        grpcListener = listen(transport, settings.grpcAddress(), TlsCredentials.Usage.GRPC_SERVER);
         acceptLoop.execute(() -> acceptLoop.scheduleRepeating(SWEEP_PERIOD.toNanos(), this::sweep));
         LOG.info("proxy serves REST on port {} and gRPC on port {}", getHttpPort(), getGrpcPort());
     }
@@ -119,11 +119,8 @@ public final class ProxyNode implements RunningNode {
     /** The Java client's warm-up, sent through the proxy, compiles the path between a caller and a gateway. */
     private void warmUp() {
         Address loopback = new Address(InetAddress.getLoopbackAddress().getHostAddress(), 0);
-        try (Transport.Listener listener = listen(
-                new Transport(acceptLoop, Security.LOOPBACK),
-                loopback,
-                TlsCredentials.Usage.GRPC_SERVER,
-                Http2CallerConnection::install)) {
+        try (Transport.Listener listener =
+                listen(new Transport(acceptLoop, Security.LOOPBACK), loopback, TlsCredentials.Usage.GRPC_SERVER)) {
             ModelPoolClient.builder(List.of(new Address(loopback.host(), listener.getPort())))
                     .setDiscovery(false)
                     .setWarmupLimit(settings.warmUpLimit())
@@ -132,17 +129,14 @@ public final class ProxyNode implements RunningNode {
         }
     }
 
-    private Transport.Listener listen(
-            Transport transport,
-            Address address,
-            TlsCredentials.Usage usage,
-            Function<CallerChannel, CallerConnection> installer) {
+    private Transport.Listener listen(Transport transport, Address address, TlsCredentials.Usage usage) {
         return transport.listen(address, usage, MAX_CONNECTIONS_PER_PORT, (Channel channel) -> {
-            CallerConnection connection = installer.apply(new CallerChannel(context, channel));
-            connections.add(connection);
+            CallerChannel caller = new CallerChannel(context, channel, usage == TlsCredentials.Usage.GRPC_SERVER);
+            caller.connection.install();
+            connections.add(caller);
             channel.closeFuture().addListener(closed -> {
-                connections.remove(connection);
-                connection.getCaller().executeLater(connection::closeRequests);
+                connections.remove(caller);
+                caller.execute(caller.connection::closeRequests);
             });
         });
     }
@@ -150,9 +144,10 @@ public final class ProxyNode implements RunningNode {
     private void sweep() {
         visitConnections(connection -> {
             if (draining) {
-                connection.startDrain();
+                connection.retireConnection(/* serverExits= */ true);
             }
-            connection.checkTimeouts(System.nanoTime());
+            connection.checkTimeouts(
+                    System.nanoTime(), /* idleTimeoutNanos= */ Long.MAX_VALUE, OpenRequest.TRANSFER_TIMEOUT.toNanos());
         });
         context.router().countGateways(/* critical= */ true).thenAcceptAsync(this::logReadyCount, acceptLoop);
     }
@@ -169,8 +164,8 @@ public final class ProxyNode implements RunningNode {
         }
     }
 
-    private void visitConnections(Consumer<CallerConnection> visitor) {
-        connections.forEach(connection -> connection.getCaller().executeLater(() -> visitor.accept(connection)));
+    private void visitConnections(Consumer<ServerConnection> visitor) {
+        connections.forEach(caller -> caller.execute(() -> visitor.accept(caller.connection)));
     }
 
     public int getHttpPort() {
@@ -192,10 +187,10 @@ public final class ProxyNode implements RunningNode {
                 .completeOnTimeout(true, DRAIN_GRACE.toNanos(), TimeUnit.NANOSECONDS)
                 .join();
         ConnectionDrain drain =
-                new ConnectionDrain(context.openCallCount()::get, connections::size, settings.drainTimeout());
+                new ConnectionDrain(context.openCallCount()::intValue, connections::size, settings.drainTimeout());
         drain.awaitCalls();
         context.router().close();
-        drain.awaitConnections(() -> visitConnections(CallerConnection::closeIfIdle));
+        drain.awaitConnections(() -> visitConnections(ServerConnection::closeForShutdown));
         loops.forEach(NodeLoop::close);
     }
 }

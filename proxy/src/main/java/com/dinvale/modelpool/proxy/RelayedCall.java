@@ -25,7 +25,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +59,7 @@ final class RelayedCall implements ReplyListener {
     private final AsciiString path;
     private final boolean grpc;
     private final boolean grpcInference;
-    private final Consumer<GatewayResponse> replyWriter;
+    private final OpenRequest owner;
     private final long arrivalNanos;
     private final List<AsciiString> fields = new ArrayList<>();
     private final RequestHead head = new RequestHead();
@@ -68,7 +67,6 @@ final class RelayedCall implements ReplyListener {
     /** Null before its first bytes, and once it is no longer being received. */
     private @Nullable BodyBuffer body;
 
-    /** Null unless the body is being received. */
     private @Nullable Future<?> uploadTimer;
 
     private @Nullable Runnable cancelAction;
@@ -76,14 +74,15 @@ final class RelayedCall implements ReplyListener {
     /** The model to which the call's heap is charged; null without a reservation. */
     private @Nullable String chargedModel;
 
+    private boolean uploading;
     private boolean critical;
     private boolean ended;
 
-    /** {@code replyWriter} gets one reply unless the call is cancelled first, perhaps already during {@link #start}. */
-    RelayedCall(CallerChannel caller, Http2Headers headers, Consumer<GatewayResponse> replyWriter) {
-        this.caller = caller;
+    /** {@code owner} gets one reply unless the call is cancelled first, perhaps already during {@link #start}. */
+    RelayedCall(OpenRequest owner, Http2Headers headers) {
+        caller = owner.caller;
         this.headers = headers;
-        this.replyWriter = replyWriter;
+        this.owner = owner;
         arrivalNanos = System.nanoTime() - caller.receiveDelay.measureNanos();
         router = caller.context.router();
         path = AsciiString.of(Objects.requireNonNullElse(headers.path(), "/"));
@@ -103,7 +102,8 @@ final class RelayedCall implements ReplyListener {
             local.thenAccept(this::onResponse);
             return;
         }
-        checkUpload();
+        uploading = true;
+        caller.watchUpload(this);
         try {
             readHeaders();
         } catch (InvalidInputException | IllegalArgumentException e) {
@@ -169,7 +169,7 @@ final class RelayedCall implements ReplyListener {
 
     private void selectLane() {
         critical = router.isCritical(head.modelName);
-        caller.followLane(critical);
+        caller.followLane(critical, arrivalNanos);
     }
 
     private boolean checkBodySize(long bodyBytes) {
@@ -183,7 +183,7 @@ final class RelayedCall implements ReplyListener {
 
     /** Copies {@code data}. */
     void appendBody(ByteBuf data) {
-        if (uploadTimer == null || !checkBodySize((body == null ? 0L : body.readableBytes()) + data.readableBytes())) {
+        if (!uploading || !checkBodySize((body == null ? 0L : body.readableBytes()) + data.readableBytes())) {
             return;
         }
         if (grpcInference && body == null) {
@@ -205,7 +205,7 @@ final class RelayedCall implements ReplyListener {
     }
 
     void finishBody() {
-        if (uploadTimer == null) {
+        if (!uploading) {
             return;
         }
         BodyBuffer received = body != null ? body : new BodyBuffer(caller.context.budget(), critical);
@@ -234,7 +234,10 @@ final class RelayedCall implements ReplyListener {
     }
 
     /** Refuses the call at its deadline. The body may yet name a shorter one, so the checks recur at growing intervals. */
-    private void checkUpload() {
+    void checkUpload() {
+        if (!uploading) {
+            return;
+        }
         long timeoutNanos = Math.min(
                 Math.min(OpenRequest.TRANSFER_TIMEOUT.toNanos(), router.getDeadlineNanos(head.modelName)),
                 Math.min(headerTimeoutNanos, head.timeoutNanos));
@@ -246,18 +249,27 @@ final class RelayedCall implements ReplyListener {
         long delayNanos = Math.min(timeoutNanos - ageNanos, Math.max(ageNanos, FIRST_UPLOAD_CHECK_NANOS));
         uploadTimer = caller.channel
                 .eventLoop()
-                .schedule(() -> caller.execute(this::onUploadTimer), delayNanos, TimeUnit.NANOSECONDS);
+                .schedule(() -> caller.runOnChannel(this::onUploadTimer), delayNanos, TimeUnit.NANOSECONDS);
     }
 
     private void onUploadTimer() {
-        if (uploadTimer != null) {
+        if (uploading) {
             refreshProfile();
             checkUpload();
         }
     }
 
+    boolean isUploading() {
+        return uploading;
+    }
+
+    void refuseUpload(Failure failure) {
+        endUpload();
+        onFailure(failure);
+    }
+
     /** Ends a call that has not been relayed. */
-    void refuse(Reason reason, int httpStatus, String detail) {
+    private void refuse(Reason reason, int httpStatus, String detail) {
         endUpload();
         if (reason == Reason.NO_CAPACITY) {
             refreshProfile();
@@ -269,7 +281,7 @@ final class RelayedCall implements ReplyListener {
         onResponse(response);
     }
 
-    private void refuse(Reason reason, String detail) {
+    void refuse(Reason reason, String detail) {
         refuse(reason, reason.getHttpStatus(), detail);
     }
 
@@ -287,15 +299,15 @@ final class RelayedCall implements ReplyListener {
 
     @Override
     public void onResponse(GatewayResponse response) {
-        caller.execute(() -> {
-            if (ended) {
-                response.body().release();
-            } else {
-                ended = true;
-                releaseHeap();
-                replyWriter.accept(response);
-            }
-        });
+        if (!caller.isAccessible()) {
+            caller.execute(() -> onResponse(response));
+        } else if (ended) {
+            response.body().release();
+        } else {
+            ended = true;
+            releaseHeap();
+            owner.finishCall(response);
+        }
     }
 
     /** The caller has gone. Does nothing after the reply. */
@@ -309,6 +321,7 @@ final class RelayedCall implements ReplyListener {
     }
 
     private void endUpload() {
+        uploading = false;
         if (uploadTimer != null) {
             uploadTimer.cancel(false);
             uploadTimer = null;

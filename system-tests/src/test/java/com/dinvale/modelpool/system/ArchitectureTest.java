@@ -31,6 +31,7 @@ class ArchitectureTest {
     private static final String[] MODULES = {
         "api",
         "core",
+        "http2",
         "transport",
         "runtime",
         "artifact",
@@ -52,14 +53,15 @@ class ArchitectureTest {
     @CsvSource({
         "api, ''",
         "core, api",
-        "transport, api",
+        "http2, ''",
+        "transport, api http2",
         "runtime, api",
-        "client, api",
+        "client, api http2",
         "artifact, api core transport",
-        "gateway, api core transport",
+        "gateway, api core http2 transport",
         "worker, api core transport artifact runtime",
         "controller, api core transport artifact",
-        "proxy, api transport client",
+        "proxy, api http2 transport client",
         "launcher, api transport artifact client",
         "bench, api core transport artifact client launcher",
         "simulator, api core"

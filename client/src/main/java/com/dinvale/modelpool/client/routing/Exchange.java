@@ -1,27 +1,23 @@
 package com.dinvale.modelpool.client.routing;
 
+import com.dinvale.modelpool.http2.EndpointStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/2 stream to a gateway, with the response so far. Unless it is cancelled, it gets one callback. */
-abstract class Exchange {
+abstract class Exchange extends EndpointStream {
     private static final int GRPC_PREFIX_BYTES = 5;
-
-    int streamId;
-    /** Whether the stream has more than its first window. */
-    boolean windowOpened;
-
-    /** Bytes that were read, but not yet returned to the stream's window. */
-    private int withheldBytes;
 
     private final BufferBudget budget;
     private final String modelName;
     private final boolean critical;
+    private @Nullable GatewayConnection connection;
     private @Nullable Http2Headers headers;
     private @Nullable Http2Headers trailers;
     private @Nullable ResponseBuffer body;
@@ -43,11 +39,19 @@ abstract class Exchange {
         return 1;
     }
 
-    final void readHeaders(Http2Headers block) {
+    final void setConnection(GatewayConnection connection) {
+        this.connection = connection;
+    }
+
+    @Override
+    protected final void readHeaders(Http2Headers block, boolean endOfStream) {
         if (headers == null) {
             headers = block;
         } else {
             trailers = block;
+        }
+        if (endOfStream) {
+            finishResponse();
         }
     }
 
@@ -59,13 +63,25 @@ abstract class Exchange {
     /** The response has begun, and waits for buffers. May be repeated. */
     void onBufferShortage() {}
 
-    /** Returns false if the response does not fit. */
-    final boolean readData(ByteBuf data, int paddingBytes) throws IOException {
+    @Override
+    protected final void readData(ByteBuf data, boolean endOfStream) {
         if (body == null) {
             body = new ResponseBuffer(budget, modelName, critical, findLength(data));
         }
-        withheldBytes += data.readableBytes() + paddingBytes;
-        return body.tryAppendResponse(data);
+        String overflow;
+        try {
+            overflow = body.tryAppendResponse(data) ? null : "the response does not fit the caller's buffers";
+        } catch (IOException e) {
+            overflow = describeFileError(e);
+        }
+        if (overflow != null) {
+            Objects.requireNonNull(connection).cancelExchange(this);
+            onOverflow(overflow);
+        } else if (endOfStream) {
+            finishResponse();
+        } else if (tryReserveResponse()) {
+            Objects.requireNonNull(connection).openWindow(this);
+        }
     }
 
     /** Returns -1 if neither the headers nor the body's {@code firstData} announce the length. */
@@ -80,25 +96,24 @@ abstract class Exchange {
                 : headers.getLong(HttpHeaderNames.CONTENT_LENGTH, -1);
     }
 
-    /** Returns the bytes by which the stream's window may grow; none while the response must wait for buffers. */
-    final int takeWindowCredit() {
+    /** Returns whether the response needs more than its first window, and has the buffers for its whole length. */
+    final boolean tryReserveResponse() {
         if (body == null || !body.isLarge()) {
-            return 0;
+            return false;
         }
-        if (!body.tryReserveWhole()) {
+        boolean reserved = body.tryReserveWhole();
+        if (!reserved) {
             onBufferShortage();
-            return 0;
         }
-        int creditBytes = withheldBytes;
-        withheldBytes = 0;
-        return creditBytes;
+        return reserved;
     }
 
     final boolean hasPartialResponse() {
         return body != null;
     }
 
-    final void finishResponse() {
+    private void finishResponse() {
+        Objects.requireNonNull(connection).endExchange(this);
         if (headers == null) {
             discardResponse();
             onLost("the response has no headers", true);
@@ -118,7 +133,7 @@ abstract class Exchange {
         onResponse(new GatewayResponse(headers, received, trailers));
     }
 
-    static String describeFileError(IOException error) {
+    private static String describeFileError(IOException error) {
         return "the response exceeds half of the caller's buffer limit, and its temporary file failed: " + error;
     }
 

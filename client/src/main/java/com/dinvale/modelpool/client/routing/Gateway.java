@@ -165,7 +165,7 @@ final class Gateway {
         }
 
         private GatewayConnection openConnection() {
-            GatewayConnection opened = GatewayConnection.create(this, context.clock());
+            GatewayConnection opened = new GatewayConnection(this, context.clock());
             opened.setVerdict(discovered ? Verdict.PENDING : Verdict.CONFIRMED);
             openedNanos = System.nanoTime();
             established = false;

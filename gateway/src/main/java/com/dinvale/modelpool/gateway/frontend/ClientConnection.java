@@ -2,10 +2,9 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.gateway.frontend.TrafficClassifier.TrafficClass;
 import com.dinvale.modelpool.transport.ReceiveDelay;
-import com.dinvale.modelpool.transport.http.LingeringClose;
+import com.dinvale.modelpool.transport.http.ServerConnection;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.DuplexChannel;
@@ -31,26 +30,6 @@ final class ClientConnection implements Executor {
 
     private static final long CRITICAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The HTTP version's side of a connection. */
-    interface Protocol {
-        void checkTimeouts(long nowNanos);
-
-        /** Asks the client to send its next requests on another connection. Repeated at each sweep. */
-        void retireConnection();
-
-        /** Ends the open calls, each with a reply. */
-        void failCalls();
-
-        /** Closes the connection unless a call is open, because the gateway is about to exit. */
-        void closeIfIdle();
-
-        /** Whether a reply is partly written. Its promises would complete on the loop that created them. */
-        boolean hasPendingWrites();
-
-        /** Releases the calls of a closed connection. */
-        void closeCalls();
-    }
-
     final FrontendState state;
     final Channel channel;
     final ReceiveDelay receiveDelay;
@@ -58,9 +37,9 @@ final class ClientConnection implements Executor {
     /** Belongs to the {@link ReadScheduler}. */
     int turnReadCount;
 
-    private final Protocol protocol;
+    private final ServerConnection protocol;
+    private final boolean multiplexed;
     private final TrafficClassifier classifier;
-    private final LingeringClose lingeringClose;
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean mailboxScheduled = new AtomicBoolean();
     private final Runnable mailboxTask = this::runMailbox;
@@ -82,7 +61,7 @@ final class ClientConnection implements Executor {
     private boolean throttled;
     private boolean blocked;
 
-    ClientConnection(AcceptedConnection accepted, Protocol protocol, boolean multiplexed) {
+    ClientConnection(AcceptedConnection accepted, ServerConnection protocol, boolean multiplexed) {
         state = accepted.state();
         channel = accepted.channel();
         receiveDelay = new ReceiveDelay(channel);
@@ -90,7 +69,7 @@ final class ClientConnection implements Executor {
         loopClass = accepted.loopClass();
         this.protocol = protocol;
         classifier = new TrafficClassifier(multiplexed);
-        lingeringClose = new LingeringClose(channel);
+        this.multiplexed = multiplexed;
         openedNanos = getNanos();
         criticalUntilNanos = openedNanos;
         maxAgeNanos =
@@ -103,10 +82,10 @@ final class ClientConnection implements Executor {
             execute(() -> {
                 loop.connections.remove(this);
                 // A channel that closes while it is not registered fires no channelInactive.
-                protocol.closeCalls();
+                protocol.closeRequests();
             });
         });
-        execute(this::moveIfNeeded);
+        execute(state.draining ? this::retire : this::moveIfNeeded);
     }
 
     ConnectionLoop getLoop() {
@@ -160,10 +139,10 @@ final class ClientConnection implements Executor {
     }
 
     void sweep(long nowNanos) {
-        if (isRetired() || nowNanos - openedNanos > maxAgeNanos) {
+        if (retired || state.draining || nowNanos - openedNanos > maxAgeNanos) {
             retire();
         }
-        protocol.checkTimeouts(nowNanos);
+        protocol.checkTimeouts(nowNanos, state.getIdleTimeoutNanos(multiplexed), state.tuning.transferTimeoutNanos());
         moveTo(classifier.getTrafficClass());
     }
 
@@ -183,29 +162,11 @@ final class ClientConnection implements Executor {
 
     void retire() {
         retired = true;
-        protocol.retireConnection();
+        protocol.retireConnection(state.draining);
     }
 
-    boolean isRetired() {
-        return retired || state.draining;
-    }
-
-    /** Ends the open calls, and closes the connection if their replies are written. */
     void closeForShutdown() {
-        if (!isClosing()) {
-            protocol.failCalls();
-            protocol.closeIfIdle();
-        }
-    }
-
-    /** Closes the connection once the client has what was written. */
-    void closeAfterDelivery() {
-        lingeringClose.startClose();
-        setBlocked(false);
-    }
-
-    boolean isClosing() {
-        return lingeringClose.isStarted() || !channel.isOpen();
+        protocol.closeForShutdown();
     }
 
     /** Called once per call, as soon as it is known to be large or small. */
@@ -258,11 +219,7 @@ final class ClientConnection implements Executor {
     }
 
     private boolean canMove() {
-        ChannelOutboundBuffer unwritten = channel.unsafe().outboundBuffer();
-        return !isClosing()
-                && !throttled
-                && (unwritten == null || unwritten.totalPendingWriteBytes() == 0)
-                && !protocol.hasPendingWrites();
+        return !protocol.isClosing() && !throttled && !protocol.hasPendingWrites();
     }
 
     private void finishMove() {

@@ -7,23 +7,25 @@ import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.GrpcCodec;
+import com.dinvale.modelpool.transport.http.Http2Exchange;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http2.Http2Stream;
 
 /** A {@code ModelInfer} call: one length-prefixed message, split over DATA frames in any way. */
-final class GrpcCall extends Http2Call {
+final class GrpcCall extends ExchangeCall {
+    private final Http2Exchange stream;
     private final Compression encoding;
     private int prefixByteCount;
     private long prefix;
     private long remainingBytes;
 
-    GrpcCall(Http2ServerConnection connection, Http2Stream stream, RequestHeaders headers, Compression encoding) {
-        super(connection, stream, new GrpcCodec(), headers);
+    GrpcCall(ClientConnection client, Http2Exchange stream, RequestHeaders headers, Compression encoding) {
+        super(client, stream, new GrpcCodec(), headers);
+        this.stream = stream;
         this.encoding = encoding;
     }
 
     @Override
-    void readBody(ByteBuf data, boolean endOfStream) {
+    public void readBody(ByteBuf data, boolean endOfStream) {
         while (prefixByteCount < PREFIX_BYTES && data.isReadable()) {
             prefix = prefix << 8 | data.readUnsignedByte();
             if (++prefixByteCount == PREFIX_BYTES) {
@@ -51,7 +53,7 @@ final class GrpcCall extends Http2Call {
                     Reason.BAD_REQUEST,
                     "the message's compression flag is " + flag + ", but grpc-encoding is " + encoding);
         } else {
-            upload.setLength(PREFIX_BYTES + remainingBytes);
+            stream.setBodyBytes(PREFIX_BYTES + remainingBytes);
             startBody(remainingBytes, flag == 1 ? encoding : Compression.IDENTITY);
         }
     }
@@ -64,12 +66,11 @@ final class GrpcCall extends Http2Call {
     @Override
     void writeResult(ByteBuf reply) {
         reply.setByte(0, 0).setInt(1, reply.writerIndex() - PREFIX_BYTES);
-        connection.writeReply(stream, GrpcHeaders.RESPONSE, reply, GrpcHeaders.SUCCESS);
+        stream.writeReply(GrpcHeaders.RESPONSE, reply, GrpcHeaders.SUCCESS);
     }
 
     @Override
     void writeFailure(Failure failure, RequestTrace trace) {
-        upload.end();
-        connection.writeGrpcFailure(stream, failure, trace);
+        client.getLoop().grpcHeaders.writeFailure(stream, failure, trace);
     }
 }

@@ -6,6 +6,8 @@ import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
+import com.dinvale.modelpool.transport.http.Http2Exchange;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -25,7 +27,7 @@ final class GrpcHeaders {
 
     static final AsciiString TIMEOUT = AsciiString.cached("grpc-timeout");
     static final AsciiString ENCODING = AsciiString.cached("grpc-encoding");
-    static final AsciiString PUSHBACK = AsciiString.cached("grpc-retry-pushback-ms");
+    private static final AsciiString PUSHBACK = AsciiString.cached("grpc-retry-pushback-ms");
     static final AsciiString CONTENT_TYPE = AsciiString.cached("application/grpc");
     private static final AsciiString ACCEPT_ENCODING = AsciiString.cached("grpc-accept-encoding");
     private static final AsciiString ACCEPTED_ENCODINGS = AsciiString.cached(Compression.ACCEPTED_NAMES);
@@ -57,8 +59,12 @@ final class GrpcHeaders {
                 AsciiString.of(HeaderValues.encodeText(message)));
     }
 
+    void writeFailure(Http2Exchange stream, Failure failure, RequestTrace trace) {
+        stream.writeReply(createFailure(failure, trace, stream.isHeadersSent()), Unpooled.EMPTY_BUFFER, null);
+    }
+
     /** Creates trailers; if {@code headersSent} is false, they also have the fields of the response headers. */
-    Http2Headers createFailure(Failure failure, RequestTrace trace, boolean headersSent) {
+    private Http2Headers createFailure(Failure failure, RequestTrace trace, boolean headersSent) {
         EncodedFailure last = lastFailures.get(failure.reason());
         if (last == null
                 || !last.failure().message().equals(failure.message())

@@ -5,24 +5,25 @@ import static com.dinvale.modelpool.gateway.frontend.GrpcHeaders.PREFIX_BYTES;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
+import com.dinvale.modelpool.transport.http.Http2Exchange;
+import com.dinvale.modelpool.transport.http.RequestListener;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http2.Http2Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A call of a {@link GrpcMethod}. It answers each message as soon as that is complete. */
-final class GrpcMetadataCall implements StreamCall {
+final class GrpcMetadataCall implements RequestListener {
     /** Applies to all messages of a stream together. */
     private static final int MAX_STREAM_BYTES = 2048;
 
     private static final int MAX_REFLECTION_MESSAGES = 16;
 
-    private final Http2ServerConnection connection;
     private final ClientConnection client;
-    private final Http2Stream stream;
+    private final Http2Exchange stream;
     private final GrpcMethod method;
     private final @Nullable String clientKey;
     private final Compression encoding;
@@ -40,13 +41,12 @@ final class GrpcMetadataCall implements StreamCall {
     private @Nullable MessageLite lastWatchReply;
 
     GrpcMetadataCall(
-            Http2ServerConnection connection,
-            Http2Stream stream,
+            ClientConnection client,
+            Http2Exchange stream,
             GrpcMethod method,
             @Nullable String clientKey,
             Compression encoding) {
-        this.connection = connection;
-        this.client = connection.getClient();
+        this.client = client;
         this.stream = stream;
         this.method = method;
         this.clientKey = clientKey;
@@ -56,7 +56,7 @@ final class GrpcMetadataCall implements StreamCall {
     }
 
     @Override
-    public void readData(ByteBuf data, int paddingBytes, boolean endOfStream) {
+    public void readBody(ByteBuf data, boolean endOfStream) {
         if (ended) {
             return;
         }
@@ -124,8 +124,8 @@ final class GrpcMetadataCall implements StreamCall {
         lastWatchReply = watchRequest == null ? null : message;
         byte[] encoded = message.toByteArray();
         if (reserveOrEnd(encoded.length)) {
-            connection.writeGrpcMessage(
-                    stream,
+            stream.writeMessage(
+                    GrpcHeaders.RESPONSE,
                     Unpooled.buffer(PREFIX_BYTES + encoded.length)
                             .writeByte(0)
                             .writeInt(encoded.length)
@@ -144,14 +144,17 @@ final class GrpcMetadataCall implements StreamCall {
     private void endIfAnswered() {
         if (!ended && requestComplete && pendingAnswerCount == 0 && watchRequest == null) {
             ended = true;
-            connection.writeGrpcSuccess(stream);
+            if (!stream.isHeadersSent()) {
+                stream.writeMessage(GrpcHeaders.RESPONSE, Unpooled.EMPTY_BUFFER);
+            }
+            stream.writeTrailers(GrpcHeaders.SUCCESS);
         }
     }
 
     private void endCall(Failure failure) {
         if (!ended) {
             ended = true;
-            connection.writeGrpcFailure(stream, failure);
+            client.getLoop().grpcHeaders.writeFailure(stream, failure, RequestTrace.NONE);
         }
     }
 
@@ -161,7 +164,7 @@ final class GrpcMetadataCall implements StreamCall {
             requestAnswer(watchRequest);
         } else if (nowNanos - arrivalNanos > client.state.tuning.transferTimeoutNanos()) {
             ended = true;
-            connection.abortStream(stream);
+            stream.abort();
         }
     }
 

@@ -2,9 +2,8 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.transport.http.HttpHead;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
@@ -30,40 +29,15 @@ record RequestHeaders(
     /** The limit of W3C Trace Context. */
     private static final int MAX_TRACE_HEADER_LENGTH = 512;
 
-    static RequestHeaders parseHttp1(HttpHeaders headers) {
-        return create(
-                headers.get(HttpHeaderNames.AUTHORIZATION),
-                headers.get(GrpcHeaders.TIMEOUT),
-                headers.get(ELAPSED),
-                headers.get(DUPLICATE),
-                headers.get(TRACE_PARENT),
-                headers.get(TRACE_STATE));
-    }
-
-    static RequestHeaders parseHttp2(Http2Headers headers) {
-        return create(
-                headers.get(HttpHeaderNames.AUTHORIZATION),
-                headers.get(GrpcHeaders.TIMEOUT),
-                headers.get(ELAPSED),
-                headers.get(DUPLICATE),
-                headers.get(TRACE_PARENT),
-                headers.get(TRACE_STATE));
-    }
-
-    private static RequestHeaders create(
-            @Nullable CharSequence authorization,
-            @Nullable CharSequence timeout,
-            @Nullable CharSequence elapsed,
-            @Nullable CharSequence duplicate,
-            @Nullable CharSequence traceParent,
-            @Nullable CharSequence traceState) {
+    static RequestHeaders parseHead(HttpHead head) {
+        CharSequence elapsed = head.findHeader(ELAPSED);
         return new RequestHeaders(
-                ClientKeys.parseKey(authorization),
-                HeaderValues.parseTimeoutNanos(timeout),
+                ClientKeys.parseKey(head.findHeader(HttpHeaderNames.AUTHORIZATION)),
+                HeaderValues.parseTimeoutNanos(head.findHeader(GrpcHeaders.TIMEOUT)),
                 elapsed == null ? 0 : HeaderValues.parseTimeoutNanos(elapsed),
-                AsciiString.contentEquals(duplicate, "1"),
-                readTraceHeader(traceParent),
-                readTraceHeader(traceState));
+                AsciiString.contentEquals(head.findHeader(DUPLICATE), "1"),
+                readTraceHeader(head.findHeader(TRACE_PARENT)),
+                readTraceHeader(head.findHeader(TRACE_STATE)));
     }
 
     /** Returns the timeout from the arrival at this gateway, or {@link Long#MAX_VALUE}, given the body's {@code timeout} parameter. */

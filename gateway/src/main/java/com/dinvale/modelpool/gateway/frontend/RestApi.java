@@ -6,9 +6,11 @@ import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
 import com.dinvale.modelpool.transport.TlsCredentials;
+import com.dinvale.modelpool.transport.http.Http2Exchange;
 import com.dinvale.modelpool.transport.http.HttpCall;
 import com.dinvale.modelpool.transport.http.HttpHandler;
-import com.dinvale.modelpool.transport.http.HttpReply;
+import com.dinvale.modelpool.transport.http.HttpHead;
+import com.dinvale.modelpool.transport.http.ServerExchange;
 import com.dinvale.modelpool.transport.http.StreamedResponse;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
@@ -19,27 +21,18 @@ import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The REST routes of one connection, independent of its HTTP version. */
 final class RestApi {
     static final String JSON_LENGTH_HEADER = "Inference-Header-Content-Length";
-    static final AsciiString JSON_LENGTH_NAME =
+    private static final AsciiString JSON_LENGTH_NAME =
             AsciiString.of(JSON_LENGTH_HEADER).toLowerCase();
-    private static final Logger LOG = LoggerFactory.getLogger(RestApi.class);
-
-    /** What precedes the path in the absolute form of a request target, which clients send to proxies. */
-    private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("(?i)^https?://[^/?]*");
-
     private final ClientConnection client;
     private final FrontendState state;
     private final HttpHandler endpoints;
-    private String lastUri = "";
+    private String lastTarget = "";
     private @Nullable ModelPath lastModelPath;
 
     /** {@code endpoints} gets the requests that are not for a model or for server metadata, without their headers. */
@@ -49,38 +42,46 @@ final class RestApi {
         state = client.state;
     }
 
-    private static String toOriginForm(String uri) {
-        return uri.startsWith("/") ? uri : SCHEME_AND_AUTHORITY.matcher(uri).replaceFirst("");
-    }
-
-    private @Nullable ModelPath findModelPath(String uri) {
-        if (!uri.equals(lastUri)) {
-            lastModelPath = ModelPath.parseUri(toOriginForm(uri));
-            lastUri = uri;
+    private @Nullable ModelPath findModelPath(CharSequence target) {
+        if (!lastTarget.contentEquals(target)) {
+            lastModelPath = ModelPath.parseUri(target.toString());
+            lastTarget = target.toString();
         }
         return lastModelPath;
     }
 
-    /** Returns the codec of an inference request, or null for a request that {@link #answerRequest} has to get. */
-    @Nullable
-    JsonCodec createCodec(HttpMethod method, String uri, @Nullable CharSequence jsonLength) {
-        ModelPath modelPath = findModelPath(uri);
+    /** Throws {@link InvalidInputException} only before {@code exchange} has a reply. */
+    void startCall(ServerExchange exchange, HttpHead head) {
+        RequestHeaders headers = RequestHeaders.parseHead(head);
+        ModelPath modelPath = findModelPath(head.getTarget());
         if (modelPath == null || !modelPath.action().equals("infer")) {
-            return null;
+            answerRequest(head, modelPath, headers.clientKey(), createWriter(exchange));
+            return;
         }
-        if (!method.equals(HttpMethod.POST)) {
-            throw HttpStatusException.createMethodNotAllowed("POST", "inference takes POST, not " + method);
+        if (!HttpMethod.POST.asciiName().contentEquals(head.getMethod())) {
+            throw HttpStatusException.createMethodNotAllowed("POST", "inference takes POST, not " + head.getMethod());
         }
+        CharSequence jsonLength = head.findHeader(JSON_LENGTH_NAME);
         int jsonBytes = jsonLength == null ? JsonCodec.WHOLE_BODY : parseJsonLength(jsonLength);
-        return new JsonCodec(modelPath.modelName(), modelPath.version(), jsonBytes);
+        CharSequence encodingName = head.findHeader(HttpHeaderNames.CONTENT_ENCODING);
+        Compression compression = Compression.findByName(encodingName);
+        if (compression == null) {
+            throw HttpStatusException.createUnsupportedEncoding(encodingName);
+        }
+        RestCall call = new RestCall(
+                client, exchange, new JsonCodec(modelPath.modelName(), modelPath.version(), jsonBytes), headers);
+        exchange.setListener(call);
+        long bodyBytes = head.getBodyBytes();
+        call.startBody(bodyBytes < 0 ? RequestBody.UNKNOWN_LENGTH : bodyBytes, compression);
     }
 
-    static Compression parseContentEncoding(@Nullable CharSequence name) {
-        Compression compression = Compression.findByName(name);
-        if (compression == null) {
-            throw HttpStatusException.createUnsupportedEncoding(name);
+    private Consumer<RestReply> createWriter(ServerExchange exchange) {
+        if (exchange instanceof Http2Exchange stream) {
+            RestMetadataCall call = new RestMetadataCall(client, stream);
+            stream.setListener(call);
+            return call::writeReply;
         }
-        return compression;
+        return reply -> reply.writeTo(exchange);
     }
 
     private static int parseJsonLength(CharSequence text) {
@@ -101,9 +102,10 @@ final class RestApi {
     }
 
     /** Answers a request for metadata, health or metrics. {@code writer} gets the reply later. */
-    void answerRequest(HttpMethod method, String uri, @Nullable String clientKey, Consumer<RestReply> writer) {
-        ModelPath modelPath = findModelPath(uri);
-        QueryStringDecoder decodedUri = new QueryStringDecoder(toOriginForm(uri));
+    private void answerRequest(
+            HttpHead head, @Nullable ModelPath modelPath, @Nullable String clientKey, Consumer<RestReply> writer) {
+        HttpMethod method = HttpMethod.valueOf(head.getMethod().toString());
+        QueryStringDecoder decodedUri = new QueryStringDecoder(head.getTarget().toString());
         String path = decodedUri.rawPath();
         if (modelPath == null && !path.equals("/v2") && !path.equals("/v2/")) {
             callEndpoints(method, decodedUri, writer);
@@ -145,12 +147,8 @@ final class RestApi {
                 EmptyHttpHeaders.INSTANCE,
                 ByteBuffer.allocate(0),
                 TlsCredentials.findPeerRole(client.channel));
-        CompletableFuture.completedFuture(call)
-                .thenComposeAsync(endpoints::handleCall, state.routingLoop.loop)
-                .exceptionally(cause -> {
-                    LOG.error("HTTP handler failed", cause);
-                    return HttpReply.createError(500, "internal error: " + cause.getMessage());
-                })
+        endpoints
+                .handleOrFail(call, state.routingLoop.loop)
                 .thenAcceptAsync(
                         response -> {
                             String contentType = response.headers().get(HttpHeaderNames.CONTENT_TYPE);

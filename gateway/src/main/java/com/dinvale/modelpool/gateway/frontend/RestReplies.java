@@ -15,6 +15,7 @@ import com.dinvale.modelpool.transport.http.HttpReply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.Http2Headers;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -22,14 +23,36 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** Encodes REST responses other than results. Confined to one event loop. */
+/** Encodes REST responses, apart from the bodies of results. Confined to one event loop. */
 final class RestReplies {
+    private static final Http2Headers JSON_RESULT = RestReply.createHeaders(200, HttpReply.JSON, List.of());
+
+    private record BinaryHeaders(int jsonBytes, Http2Headers headers) {}
+
     private record EncodedFailure(Failure failure, RestReply reply) {}
 
     /** A flood repeats one refusal, so the last one of each reason is kept in encoded form. */
     private final Map<Reason, EncodedFailure> lastFailures = new EnumMap<>(Reason.class);
+
+    /** By the length of the JSON part, which varies by a few bytes among the results of a model. */
+    private final @Nullable BinaryHeaders[] binaryHeaders = new BinaryHeaders[64];
+
+    /** {@code jsonBytes} is the length of the result's JSON part, or {@link JsonCodec#WHOLE_BODY}. */
+    Http2Headers getResultHeaders(int jsonBytes) {
+        if (jsonBytes == JsonCodec.WHOLE_BODY) {
+            return JSON_RESULT;
+        }
+        BinaryHeaders cached = binaryHeaders[jsonBytes % binaryHeaders.length];
+        if (cached == null || cached.jsonBytes() != jsonBytes) {
+            List<String> length = List.of(RestApi.JSON_LENGTH_HEADER, Integer.toString(jsonBytes));
+            cached = new BinaryHeaders(jsonBytes, RestReply.createHeaders(200, "application/octet-stream", length));
+            binaryHeaders[jsonBytes % binaryHeaders.length] = cached;
+        }
+        return cached.headers();
+    }
 
     RestReply encodeFailure(Failure failure, RequestTrace trace) {
         List<String> traceHeaders = trace.listHeaders();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.http.Http1ServerConnection;
 import com.google.protobuf.ByteString;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.io.IOException;
@@ -58,7 +59,7 @@ class ConnectionPlacementTest {
         fixture.postJson("echo", RestProtocolTest.BODY);
         var restChannel = fixture.state.connections.stream()
                 .map(connection -> connection.channel)
-                .filter(channel -> channel.pipeline().get(RestConnection.class) != null)
+                .filter(channel -> channel.pipeline().get(Http1ServerConnection.class) != null)
                 .findAny()
                 .orElseThrow();
         var config = restChannel.config();

@@ -11,19 +11,11 @@ import com.dinvale.modelpool.api.proto.inference.InferParameter;
 import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
 import com.google.protobuf.ByteString;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -182,37 +174,5 @@ class EarlyAdmissionTest {
                             .getRawOutputContents(0))
                     .isEqualTo(request.getRawInputContents(0));
         }
-    }
-
-    @Test
-    void criticalUploadGetsItsWholeWindowAndTheOthersShareOne() {
-        List<String> grants = new ArrayList<>();
-        EmbeddedChannel channel = new EmbeddedChannel(new ChannelInboundHandlerAdapter());
-        UploadWindows windows = new UploadWindows();
-        windows.channelHandlerContext(channel.pipeline().firstContext());
-        windows.frameWriter(new DefaultHttp2FrameWriter() {
-            @Override
-            public ChannelFuture writeWindowUpdate(
-                    ChannelHandlerContext context, int streamId, int incrementBytes, ChannelPromise promise) {
-                grants.add(streamId
-                        + (incrementBytes > BODY_BYTES ? " whole" : " " + Math.round(incrementBytes / 1e6) + " MB"));
-                return promise;
-            }
-        });
-        UploadWindows.Upload bulk = windows.new Upload(1);
-        UploadWindows.Upload critical = windows.new Upload(3);
-        bulk.recordFrame(65_535, 0);
-        assertThat(grants).isEmpty();
-
-        critical.allowBody(true);
-        bulk.allowBody(false);
-        UploadWindows.Upload second = windows.new Upload(5);
-        second.allowBody(false);
-        assertThat(grants).containsExactly("3 whole", "1 2 MB", "5 1 MB");
-
-        bulk.end();
-        second.end();
-        windows.new Upload(7).allowBody(false);
-        assertThat(grants).endsWith("7 2 MB");
     }
 }

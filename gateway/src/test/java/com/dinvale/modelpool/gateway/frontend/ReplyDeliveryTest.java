@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.testing.ExpectedFailure;
+import com.dinvale.modelpool.transport.http.Http2ServerConnection;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -274,7 +275,7 @@ class ReplyDeliveryTest {
             assertThat(CompletableFuture.runAsync(
                             () -> pipeline.fireChannelInactive()
                                     .get(Http2ServerConnection.class)
-                                    .closeCalls(),
+                                    .closeRequests(),
                             connection))
                     .succeedsWithin(FrontendFixture.TIMEOUT);
         }

@@ -15,7 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** Lets an HTTP/1.1 server answer a client whose input has ended. It follows the TLS handler in the pipeline. */
-public final class HalfCloseHandler extends ChannelDuplexHandler {
+final class HalfCloseHandler extends ChannelDuplexHandler {
     /** Every reply starts with these bytes. */
     private static final byte[] REPLY_PREFIX = "HTTP".getBytes(US_ASCII);
 
@@ -28,7 +28,7 @@ public final class HalfCloseHandler extends ChannelDuplexHandler {
     private boolean registering;
 
     /** {@code executor} runs tasks on the thread of {@code channel}, also after a move. */
-    public HalfCloseHandler(Channel channel, Executor executor) {
+    HalfCloseHandler(Channel channel, Executor executor) {
         this.channel = (EpollSocketChannel) channel;
         this.executor = executor;
         this.channel.config().setAllowHalfClosure(true);
@@ -38,7 +38,7 @@ public final class HalfCloseHandler extends ChannelDuplexHandler {
      * A client that has closed its socket and one that only sends no more look the same, until something is written: the
      * first answers with a reset, which closes the channel. So this writes the first bytes of the next reply ahead.
      */
-    public void probeClient() {
+    void probeClient() {
         ChannelHandlerContext context = channel.pipeline().context(this);
         if (!prefixSent && context != null) {
             context.write(Unpooled.wrappedBuffer(REPLY_PREFIX)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);

@@ -8,7 +8,7 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 
 /** Limits the headers of one request, because each takes far more heap than bytes on the wire. */
-public final class HeaderCountLimit implements NameValidator<CharSequence> {
+final class HeaderCountLimit implements NameValidator<CharSequence> {
     private static final int MAX_HEADER_COUNT = 64;
     private static final NameValidator<CharSequence> SYNTAX =
             DefaultHttpHeadersFactory.headersFactory().getNameValidator();
@@ -23,21 +23,18 @@ public final class HeaderCountLimit implements NameValidator<CharSequence> {
         }
     }
 
-    public void reset() {
+    void reset() {
         headerCount = 0;
     }
 
     /** Returns the limits of one connection's requests, this one included. */
-    public HttpDecoderConfig createDecoderConfig() {
+    HttpDecoderConfig createDecoderConfig() {
         HttpHeadersFactory headers = DefaultHttpHeadersFactory.headersFactory().withNameValidator(this);
-        return new HttpDecoderConfig()
-                .setMaxInitialLineLength(2048)
-                .setHeadersFactory(headers)
-                .setTrailersFactory(headers);
+        return new HttpDecoderConfig().setHeadersFactory(headers).setTrailersFactory(headers);
     }
 
     /** Returns the HTTP status for a request that the decoder has refused with {@code cause}. */
-    public static int selectStatus(Throwable cause) {
+    static int selectStatus(Throwable cause) {
         return cause instanceof TooLongHttpHeaderException
                 ? 431
                 : cause instanceof TooLongHttpLineException ? 414 : 400;

@@ -2,12 +2,15 @@ package com.dinvale.modelpool.transport.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.HttpConversionUtil;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /** Creates complete HTTP responses. */
@@ -23,6 +26,25 @@ public final class HttpReply {
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         return response;
+    }
+
+    /** Takes ownership of {@code response}. Only HTTP/1.1 can carry a {@link StreamedResponse}. */
+    public static void writeResponse(ServerExchange exchange, FullHttpResponse response) {
+        Http2Headers headers = convertHeaders(response);
+        if (response instanceof StreamedResponse streamed) {
+            byte[] firstChunk = ByteBufUtil.getBytes(response.content());
+            response.release();
+            ((Http1ServerConnection.Exchange) exchange).writeStreamedReply(headers, firstChunk, streamed.getChunks());
+        } else {
+            exchange.writeReply(headers, response.content(), null);
+        }
+    }
+
+    /** Leaves out the length, which the exchange adds. */
+    public static Http2Headers convertHeaders(FullHttpResponse response) {
+        Http2Headers headers = HttpConversionUtil.toHttp2Headers(response, false);
+        headers.remove(HttpHeaderNames.CONTENT_LENGTH);
+        return headers;
     }
 
     public static FullHttpResponse createJson(int status, String json) {

@@ -1,61 +1,46 @@
 package com.dinvale.modelpool.transport.http;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
-import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.handler.flow.FlowControlHandler;
-import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One connection of the HTTP/1.1 server for health, metrics and the admin API. It handles one request at a time. */
-public final class HttpServer extends ChannelInboundHandlerAdapter {
+/** Serves an {@link HttpHandler} on one connection of a node's port for health, metrics and the admin API. */
+public final class HttpServer implements HttpService {
     static final int MAX_CONNECTIONS = 512;
 
     /** The path of a forced removal can have the ids of all gateways. */
     private static final int MAX_REQUEST_LINE_BYTES = 36 << 10;
+
     /** Limit for receiving a request, handling it and writing its response. */
     private static final int REQUEST_TIMEOUT_SECONDS = 120;
 
-    private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
-
+    private final Channel channel;
     private final HttpHandler handler;
     private final int maxBodyBytes;
 
     /** The listener's connections, least recently used first. Confined to the event loop. */
-    private final SequencedMap<HttpServer, Channel> connections;
+    private final SequencedSet<HttpServer> connections;
 
     private boolean handlingCall;
-    private @Nullable HttpRequest head;
-    private @Nullable FullHttpResponse refusal;
     private @Nullable Future<?> timeout;
-    private ByteArrayOutputStream body = new ByteArrayOutputStream();
 
-    private HttpServer(HttpHandler handler, int maxBodyBytes, SequencedMap<HttpServer, Channel> connections) {
+    private HttpServer(Channel channel, HttpHandler handler, int maxBodyBytes, SequencedSet<HttpServer> connections) {
+        this.channel = channel;
         this.connections = connections;
         this.handler = handler;
         this.maxBodyBytes = maxBodyBytes;
@@ -63,49 +48,36 @@ public final class HttpServer extends ChannelInboundHandlerAdapter {
 
     public static Transport.Listener listen(
             Transport transport, Address address, int maxBodyBytes, HttpHandler handler) {
-        SequencedMap<HttpServer, Channel> connections = new LinkedHashMap<>();
+        SequencedSet<HttpServer> connections = new LinkedHashSet<>();
         return transport.listen(
                 address,
                 TlsCredentials.Usage.HTTP_SERVER,
                 // Includes the connections in their TLS handshake.
                 2 * MAX_CONNECTIONS,
-                channel -> channel.pipeline()
-                        .addLast(
-                                new HttpServerCodec(
-                                        new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
-                                new FlowControlHandler(),
-                                new HttpServerKeepAliveHandler(),
-                                new HttpServerExpectContinueHandler(),
-                                new HttpServer(handler, maxBodyBytes, connections)));
+                channel -> new HttpServer(channel, handler, maxBodyBytes, connections).start());
     }
 
     /** At the limit, closes the least recently used connection without a running call, so idle ones lock nobody out. */
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-        if (!context.channel().isActive()) {
-            return;
-        }
-        restartTimeout(context);
-        markUsed(context);
+    private void start() {
+        new Http1ServerConnection(channel, this, MAX_REQUEST_LINE_BYTES).install();
+        restartTimeout();
+        markUsed();
+        channel.closeFuture().addListener(closed -> {
+            connections.remove(this);
+            cancelTimeout();
+        });
         if (connections.size() > MAX_CONNECTIONS) {
-            connections.keySet().stream()
+            connections.stream()
                     .filter(connection -> !connection.handlingCall)
                     .findFirst()
-                    .map(connections::remove)
-                    .ifPresent(Channel::close);
+                    .ifPresent(connection -> connection.channel.close());
         }
     }
 
-    private void markUsed(ChannelHandlerContext context) {
-        if (context.channel().isActive()) {
-            connections.putLast(this, context.channel());
+    private void markUsed() {
+        if (channel.isActive()) {
+            connections.addLast(this);
         }
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        connections.remove(this);
-        cancelTimeout();
     }
 
     private void cancelTimeout() {
@@ -114,103 +86,111 @@ public final class HttpServer extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void restartTimeout(ChannelHandlerContext context) {
+    private void restartTimeout() {
         cancelTimeout();
-        timeout = context.executor().schedule(() -> context.close(), REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        timeout = channel.eventLoop().schedule(() -> channel.close(), REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        markUsed(context);
-        try {
-            if (message instanceof HttpObject part && part.decoderResult().isFailure()) {
-                context.writeAndFlush(HttpReply.createError(
-                                400,
-                                "malformed HTTP request: "
-                                        + part.decoderResult().cause().getMessage()))
-                        .addListener(ChannelFutureListener.CLOSE);
-            } else if (message instanceof HttpRequest request) {
-                restartTimeout(context);
-                head = request;
-                checkHead(context, request);
-            } else if (message instanceof HttpContent content && head != null) {
-                readContent(context, head, content);
+    public void execute(Runnable task) {
+        channel.eventLoop().execute(task);
+    }
+
+    @Override
+    public void setBlocked(boolean blocked) {
+        HttpChannels.setReading(channel, !blocked);
+    }
+
+    @Override
+    public void startRequest(ServerExchange exchange, HttpHead head) {
+        markUsed();
+        restartTimeout();
+        Request request = new Request(exchange, ((HttpHead.Http1) head).request());
+        exchange.setListener(request);
+        ((Http1ServerConnection.Exchange) exchange).pauseBody();
+        handler.checkHead(request.head).thenAcceptAsync(refusal -> request.finishCheck(refusal.orElse(null)), this);
+    }
+
+    @Override
+    public void refuseMalformed(ServerExchange exchange, int status, Failure failure) {
+        HttpReply.writeResponse(exchange, HttpReply.createError(status, failure.message()));
+    }
+
+    private final class Request implements RequestListener {
+        private final ServerExchange exchange;
+        private final HttpRequest head;
+
+        /** Null once the request is handled or refused. The rest of a refused body is discarded. */
+        private @Nullable ByteArrayOutputStream body = new ByteArrayOutputStream();
+
+        private boolean checked;
+        private boolean complete;
+
+        Request(ServerExchange exchange, HttpRequest head) {
+            this.exchange = exchange;
+            this.head = head;
+        }
+
+        void finishCheck(@Nullable FullHttpResponse refusal) {
+            checked = true;
+            if (refusal != null) {
+                writeResponse(refusal);
+            } else if (checkBodySize(HttpUtil.getContentLength(head, 0L))) {
+                exchange.allowBody(false);
+                callHandlerIfComplete();
             }
-        } finally {
-            ReferenceCountUtil.release(message);
         }
-    }
 
-    private void checkHead(ChannelHandlerContext context, HttpRequest request) {
-        context.channel().config().setAutoRead(false);
-        handler.checkHead(request)
-                .thenAcceptAsync(
-                        result -> {
-                            refusal = result.orElse(null);
-                            checkBodySize(HttpUtil.getContentLength(request, 0L));
-                            if (refusal == null) {
-                                context.channel().config().setAutoRead(true);
-                            } else {
-                                writeRefusal(context);
-                            }
-                        },
-                        context.executor());
-    }
-
-    private void checkBodySize(long bodyBytes) {
-        if (refusal == null && bodyBytes > maxBodyBytes) {
-            refusal = HttpReply.createError(
-                    413, "the body has at least " + bodyBytes + " bytes; the limit is " + maxBodyBytes);
+        private boolean checkBodySize(long bodyBytes) {
+            if (bodyBytes > maxBodyBytes) {
+                writeResponse(HttpReply.createError(
+                        413, "the body has at least " + bodyBytes + " bytes; the limit is " + maxBodyBytes));
+            }
+            return bodyBytes <= maxBodyBytes;
         }
-    }
 
-    /** Answers at once. The rest of the body is discarded, so that a caller that is still sending can read the answer. */
-    private void writeRefusal(ChannelHandlerContext context) {
-        if (refusal != null) {
-            head = null;
-            body = new ByteArrayOutputStream();
-            writeResponse(context, refusal);
-            refusal = null;
+        @Override
+        public void readBody(ByteBuf data, boolean last) {
+            markUsed();
+            complete = last;
+            ByteArrayOutputStream received = body;
+            if (received != null && checkBodySize((long) received.size() + data.readableBytes())) {
+                received.writeBytes(ByteBufUtil.getBytes(data));
+                callHandlerIfComplete();
+            }
         }
-    }
 
-    private void readContent(ChannelHandlerContext context, HttpRequest request, HttpContent content) {
-        body.writeBytes(ByteBufUtil.getBytes(content.content()));
-        checkBodySize(body.size());
-        if (refusal != null) {
-            writeRefusal(context);
-        } else if (content instanceof LastHttpContent) {
-            HttpCall call = new HttpCall(
-                    request.method(),
-                    new QueryStringDecoder(request.uri()),
-                    request.headers(),
-                    ByteBuffer.wrap(body.toByteArray()),
-                    TlsCredentials.findPeerRole(context.channel()));
-            body = new ByteArrayOutputStream();
-            context.channel().config().setAutoRead(false);
-            handlingCall = true;
-            CompletableFuture.completedFuture(call)
-                    .thenCompose(handler::handleCall)
-                    .exceptionally(cause -> {
-                        LOG.error("HTTP handler failed", cause);
-                        return HttpReply.createError(500, "internal error: " + cause.getMessage());
-                    })
-                    .thenAcceptAsync(response -> writeResponse(context, response), context.executor());
+        private void callHandlerIfComplete() {
+            if (checked && complete && body != null) {
+                HttpCall call = new HttpCall(
+                        head.method(),
+                        new QueryStringDecoder(head.uri()),
+                        head.headers(),
+                        ByteBuffer.wrap(body.toByteArray()),
+                        TlsCredentials.findPeerRole(channel));
+                body = null;
+                handlingCall = true;
+                handler.handleOrFail(call, Runnable::run).thenAcceptAsync(this::writeResponse, HttpServer.this);
+            }
         }
-    }
 
-    private void writeResponse(ChannelHandlerContext context, FullHttpResponse response) {
-        handlingCall = false;
-        markUsed(context);
-        context.channel().config().setAutoRead(false);
-        context.writeAndFlush(response)
-                .addListener(written -> context.executor()
-                        .execute(() -> context.channel().config().setAutoRead(true)));
-    }
+        private void writeResponse(FullHttpResponse response) {
+            body = null;
+            handlingCall = false;
+            markUsed();
+            HttpReply.writeResponse(exchange, response);
+        }
 
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.debug("closing an HTTP connection", cause);
-        context.close();
+        @Override
+        public void refuseBody(Failure failure) {
+            writeResponse(HttpReply.createError(400, failure.message()));
+        }
+
+        @Override
+        public void close() {
+            if (!complete) {
+                body = null;
+            }
+        }
     }
 }

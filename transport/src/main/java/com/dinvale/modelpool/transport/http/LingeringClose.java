@@ -17,16 +17,7 @@ import java.util.concurrent.TimeUnit;
  * update or a pipelined request, with a reset, which discards what is still in transit. So the output ends first, and
  * the input is discarded until the client has closed or has had the time to read.
  */
-public final class LingeringClose extends ChannelDuplexHandler {
-    /**
-     * The same for one HTTP/2 stream: the time between an early reply and the reset that stops the upload. HAProxy and curl
-     * discard a reply that arrives together with its reset.
-     */
-    public static final long STREAM_RESET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    /** How long a reset may wait for its turn. A full socket takes more only after the client has read about 2 MB. */
-    public static final long STREAM_RESET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
-
+final class LingeringClose extends ChannelDuplexHandler {
     /** Clients read at least 512 KiB per second. */
     private static final long NANOS_PER_BYTE = TimeUnit.SECONDS.toNanos(1) / (512 << 10);
 
@@ -47,12 +38,12 @@ public final class LingeringClose extends ChannelDuplexHandler {
     private boolean started;
 
     /** Adds itself to the pipeline, ahead of the TLS handler. */
-    public LingeringClose(Channel channel) {
+    LingeringClose(Channel channel) {
         this.channel = (EpollSocketChannel) channel;
         channel.pipeline().addFirst(this);
     }
 
-    public boolean isStarted() {
+    boolean isStarted() {
         return started;
     }
 
@@ -85,7 +76,7 @@ public final class LingeringClose extends ChannelDuplexHandler {
     }
 
     /** Called on the channel's thread, after the last reply has been passed to the pipeline. Repeated calls do nothing. */
-    public void startClose() {
+    void startClose() {
         if (started || !channel.isActive()) {
             return;
         }

@@ -1,0 +1,22 @@
+package com.dinvale.modelpool.transport.http;
+
+import com.dinvale.modelpool.api.Failure;
+import io.netty.buffer.ByteBuf;
+
+/** The receiver of one request's body and events. */
+public interface RequestListener {
+    /** {@code data} is valid only during the call. It also gets the data that follows an early reply. */
+    void readBody(ByteBuf data, boolean last);
+
+    /** The chunked encoding of an HTTP/1.1 body is invalid. Ends the request with {@code failure} unless it has a reply. */
+    default void refuseBody(Failure failure) {}
+
+    /** Called periodically. */
+    default void checkTimeout(long nowNanos) {}
+
+    /** Ends the request with a reply, because the server is about to exit. */
+    default void failForShutdown() {}
+
+    /** The reply has been passed to the socket, or the client has gone. Called once, and last. */
+    void close();
+}
