@@ -78,7 +78,7 @@ public final class Frontend implements MeterBinder, AutoCloseable {
                             TlsCredentials.Usage.HTTP_SERVER,
                             state.restConnectionCount,
                             FrontendState.MAX_REST_CONNECTIONS,
-                            accepted -> ClientService.install(accepted, endpoints, /* http2= */ false)),
+                            accepted -> FrontendService.install(accepted, endpoints, /* http2= */ false)),
                     handshakeQueues);
             grpcListener = new ClientListener(
                     state,
@@ -88,7 +88,7 @@ public final class Frontend implements MeterBinder, AutoCloseable {
                             TlsCredentials.Usage.GRPC_SERVER,
                             state.grpcConnectionCount,
                             FrontendState.MAX_GRPC_CONNECTIONS,
-                            accepted -> ClientService.install(accepted, endpoints, /* http2= */ true)),
+                            accepted -> FrontendService.install(accepted, endpoints, /* http2= */ true)),
                     handshakeQueues);
         } catch (RuntimeException e) {
             handshakeQueues.forEach(queue -> queue.loop.close());

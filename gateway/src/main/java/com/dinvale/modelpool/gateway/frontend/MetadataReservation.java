@@ -2,6 +2,9 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.transport.http.Http2Exchange;
+import com.dinvale.modelpool.transport.http.ServerExchange;
+import io.netty.buffer.Unpooled;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the {@link BufferBudget} that one stream holds for health, metadata or a failure's body. */
@@ -17,6 +20,24 @@ final class MetadataReservation {
     MetadataReservation(ClientConnection connection) {
         this.connection = connection;
         state = connection.state;
+    }
+
+    /**
+     * Writes a failure that has no reservation. On a busy HTTP/2 connection its body waits if a reservation fits. It is left
+     * out if the client gives the stream no window.
+     */
+    static void writeFailure(ClientConnection client, ServerExchange exchange, RestReply reply) {
+        int bodyBytes = reply.body.length;
+        if (exchange instanceof Http2Exchange stream && !stream.isAborted() && !stream.canWriteAtOnce(bodyBytes)) {
+            MetadataReservation reservation = new MetadataReservation(client);
+            if (bodyBytes > stream.getSendWindowBytes()
+                    || reservation.addBytes(bodyBytes + CallMemory.CALL_OVERHEAD_BYTES) != null) {
+                exchange.writeReply(reply.headers, Unpooled.EMPTY_BUFFER, null);
+                return;
+            }
+            stream.setCloseTask(reservation::release);
+        }
+        reply.writeTo(exchange);
     }
 
     /** Returns the refusal if {@code byteCount} more bytes do not fit. */

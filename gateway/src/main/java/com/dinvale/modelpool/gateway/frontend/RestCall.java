@@ -35,6 +35,7 @@ final class RestCall extends ExchangeCall {
 
     @Override
     void writeFailure(Failure failure, RequestTrace trace) {
-        client.getLoop().restReplies.encodeFailure(failure, trace).writeFailure(client, exchange);
+        MetadataReservation.writeFailure(
+                client, exchange, client.getLoop().restReplies.encodeFailure(failure, trace));
     }
 }

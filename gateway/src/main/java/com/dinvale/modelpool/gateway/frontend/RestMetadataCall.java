@@ -25,7 +25,8 @@ final class RestMetadataCall implements RequestListener {
         }
         Failure refusal = reservation.addBytes(reply.body.length);
         if (refusal != null) {
-            client.getLoop().restReplies.encodeFailure(refusal).writeFailure(client, exchange);
+            MetadataReservation.writeFailure(
+                    client, exchange, client.getLoop().restReplies.encodeFailure(refusal));
         } else {
             reply.writeTo(exchange);
         }

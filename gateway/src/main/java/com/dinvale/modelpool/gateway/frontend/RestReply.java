@@ -1,7 +1,6 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.transport.http.Http1ServerConnection;
-import com.dinvale.modelpool.transport.http.Http2Exchange;
 import com.dinvale.modelpool.transport.http.ServerExchange;
 import com.dinvale.modelpool.transport.http.StreamedResponse;
 import io.netty.buffer.Unpooled;
@@ -15,12 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A REST response other than a result. It may be written many times. */
 final class RestReply {
+    final Http2Headers headers;
     final byte[] body;
 
     /** What follows {@link #body}, if that is not the whole. Only {@code /metrics}, which HTTP/2 does not serve, has it. */
     StreamedResponse.@Nullable ChunkSource chunks;
-
-    private final Http2Headers headers;
 
     RestReply(int status, String contentType, List<String> moreHeaders, byte[] body) {
         this.body = body;
@@ -46,22 +44,5 @@ final class RestReply {
         } else {
             ((Http1ServerConnection.Exchange) exchange).writeStreamedReply(headers, body, chunks);
         }
-    }
-
-    /**
-     * Writes a reply that has no reservation. On a busy HTTP/2 connection its body waits if a reservation fits. It is left
-     * out if the client gives the stream no window.
-     */
-    void writeFailure(ClientConnection client, ServerExchange exchange) {
-        if (exchange instanceof Http2Exchange stream && !stream.isAborted() && !stream.canWriteAtOnce(body.length)) {
-            MetadataReservation reservation = new MetadataReservation(client);
-            if (body.length > stream.getSendWindowBytes()
-                    || reservation.addBytes(body.length + CallMemory.CALL_OVERHEAD_BYTES) != null) {
-                exchange.writeReply(headers, Unpooled.EMPTY_BUFFER, null);
-                return;
-            }
-            stream.setCloseTask(reservation::release);
-        }
-        writeTo(exchange);
     }
 }

@@ -21,6 +21,7 @@ final class Http1HeadEncoder {
     private byte[] lastHead = {};
 
     /** Omits {@code Content-Length} and the empty line. The caller must not change the array. */
+    @SuppressWarnings("ReferenceEquality") // Comparing the fields would take as long as encoding them.
     byte[] encodeHead(Http2Headers headers) {
         if (headers == lastHeaders) {
             return lastHead;

@@ -196,7 +196,11 @@ class Http2ServerConnectionTest {
         addFrame(HEADERS, END_HEADERS, streamId, encodeHeaders("/", fields));
         for (int index = 0; index < body.length; index += 16_384) {
             int endIndex = Math.min(body.length, index + 16_384);
-            addFrame(DATA, endIndex == body.length ? END_STREAM : 0, streamId, Arrays.copyOfRange(body, index, endIndex));
+            addFrame(
+                    DATA,
+                    endIndex == body.length ? END_STREAM : 0,
+                    streamId,
+                    Arrays.copyOfRange(body, index, endIndex));
         }
     }
 
@@ -257,8 +261,10 @@ class Http2ServerConnectionTest {
             random.nextBytes(body);
             byte[] block = encodeHeaders("/", "echo", "value-" + streamId % 7, "content-length", "" + body.length);
             int blockIndex = random.nextInt(block.length);
-            byte[] priorityAndStart = ByteBufUtil.getBytes(Unpooled.buffer().writeZero(5).writeBytes(block, 0, blockIndex));
-            addFrame(HEADERS, PADDED | Http2Flags.PRIORITY, streamId, addPadding(priorityAndStart, random.nextInt(256)));
+            byte[] priorityAndStart =
+                    ByteBufUtil.getBytes(Unpooled.buffer().writeZero(5).writeBytes(block, 0, blockIndex));
+            addFrame(
+                    HEADERS, PADDED | Http2Flags.PRIORITY, streamId, addPadding(priorityAndStart, random.nextInt(256)));
             addFrame(CONTINUATION, END_HEADERS, streamId, Arrays.copyOfRange(block, blockIndex, block.length));
             int bodyIndex = random.nextInt(Math.min(body.length, 16_000) + 1);
             addFrame(DATA, PADDED, streamId, addPadding(Arrays.copyOf(body, bodyIndex), random.nextInt(256)));
@@ -364,7 +370,8 @@ class Http2ServerConnectionTest {
         }
         assertThat(exchangeFrames())
                 .filteredOn(frame -> frame.type() == RST_STREAM)
-                .extracting(frame -> frame.streamId() + " " + Http2Error.valueOf(frame.payload().getInt(0)))
+                .extracting(frame -> frame.streamId() + " "
+                        + Http2Error.valueOf(frame.payload().getInt(0)))
                 .containsExactly((1 + 2 * MAX_STREAM_COUNT) + " REFUSED_STREAM");
         assertThat(streamCount).hasValue(MAX_STREAM_COUNT);
     }
@@ -414,7 +421,8 @@ class Http2ServerConnectionTest {
     private List<String> readGrants() throws Exception {
         return exchangeFrames().stream()
                 .filter(frame -> frame.type() == WINDOW_UPDATE && frame.streamId() != 0)
-                .map(frame -> frame.streamId() + ": " + Math.round(frame.payload().getInt(0) / (double) (1 << 20)) + " MiB")
+                .map(frame ->
+                        frame.streamId() + ": " + Math.round(frame.payload().getInt(0) / (double) (1 << 20)) + " MiB")
                 .toList();
     }
 

@@ -25,7 +25,7 @@ import io.netty.util.AsciiString;
 import java.util.List;
 
 /** Starts the calls of one connection: REST on HTTP/1.1, and on HTTP/2 REST below {@code /v2} and otherwise gRPC. */
-final class ClientService implements HttpService {
+final class FrontendService implements HttpService {
     /** No request header is forwarded or written back unencoded, so checking each character would protect nothing. */
     private static final Http2Endpoint.Settings HTTP2_SETTINGS = new Http2Endpoint.Settings(
             Http2ServerConnection.MAX_STREAMS, Http2CodecUtil.DEFAULT_WINDOW_SIZE, 8192, /* validatesHeaders= */ false);
@@ -52,10 +52,10 @@ final class ClientService implements HttpService {
 
     /** {@code endpoints} gets the requests that are not for a model or for server metadata, without their headers. */
     static void install(AcceptedConnection accepted, HttpHandler endpoints, boolean http2) {
-        new ClientService(accepted, endpoints, http2).connection.install();
+        new FrontendService(accepted, endpoints, http2).connection.install();
     }
 
-    private ClientService(AcceptedConnection accepted, HttpHandler endpoints, boolean http2) {
+    private FrontendService(AcceptedConnection accepted, HttpHandler endpoints, boolean http2) {
         state = accepted.state();
         connection = http2
                 ? new Http2ServerConnection(accepted.channel(), this, HTTP2_SETTINGS, state.openStreamCount)
@@ -92,7 +92,7 @@ final class ClientService implements HttpService {
     @Override
     public void refuseMalformed(ServerExchange exchange, int status, Failure failure) {
         state.invalidRequestCount.increment();
-        RestReplies.encodeFailure(failure, status, List.of()).writeFailure(client, exchange);
+        MetadataReservation.writeFailure(client, exchange, RestReplies.encodeFailure(failure, status, List.of()));
     }
 
     @Override
@@ -104,7 +104,7 @@ final class ClientService implements HttpService {
                 restApi.startCall(exchange, head);
             }
         } catch (InvalidInputException e) {
-            restApi.encodeInvalidRequest(e).writeFailure(client, exchange);
+            MetadataReservation.writeFailure(client, exchange, restApi.encodeInvalidRequest(e));
         }
     }
 
@@ -127,7 +127,8 @@ final class ClientService implements HttpService {
             Failure refusal =
                     state.createFailure(Reason.NO_CAPACITY, "", "this gateway has " + streamLimit + " open streams");
             if (rest) {
-                client.getLoop().restReplies.encodeFailure(refusal).writeFailure(client, exchange);
+                MetadataReservation.writeFailure(
+                        client, exchange, client.getLoop().restReplies.encodeFailure(refusal));
             } else {
                 client.getLoop().grpcHeaders.writeFailure(exchange, refusal, RequestTrace.NONE);
             }
