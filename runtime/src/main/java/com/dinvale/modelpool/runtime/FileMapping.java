@@ -111,8 +111,9 @@ final class FileMapping {
         accessNanos = System.nanoTime();
         for (int index = 0; index < sums.length / 2; index++) {
             ByteBuffer chunk = viewChunk(index);
-            long faultCount = PageFaults.countForCurrentThread();
-            if (accessPages(chunk) != sums[2 * index + 1] || PageFaults.countForCurrentThread() != faultCount) {
+            long faultCount = ThreadCounters.getCurrent().countPageFaults();
+            if (accessPages(chunk) != sums[2 * index + 1]
+                    || ThreadCounters.getCurrent().countPageFaults() != faultCount) {
                 verifyChunks(index - 1, index + 2);
             }
         }

@@ -32,14 +32,6 @@ public final class Linux {
     private static final long SCHED_FLAG_RESET_ON_FORK = 1;
     private static final int PRIO_PROCESS = 0;
     private static final int MIN_NICE = -20;
-    /** The low bits of the id of a thread's CPU clock, whose other bits are the complement of the thread id. */
-    private static final int THREAD_CPU_CLOCK = 6;
-
-    private static final int RUSAGE_THREAD = 1;
-    private static final int RUSAGE_WORDS = 18;
-    private static final int RUSAGE_NVCSW_INDEX = 16;
-    /** The same for a process. */
-    private static final int PROCESS_CPU_CLOCK = 2;
 
     private static final int CLOCK_PROCESS_CPUTIME_ID = 2;
     private static final int O_CLOEXEC = 0x80000;
@@ -52,8 +44,6 @@ public final class Linux {
     private static final int STATX_BLOCK_BYTES = 512;
     private static final int CPU_MASK_WORDS = 64;
 
-    private static final MemorySegment CLOCK_GETTIME = findFunction("clock_gettime");
-    private static final MemorySegment GETRUSAGE = findFunction("getrusage");
     private static final MemorySegment KILL = findFunction("kill");
     private static final MemorySegment SCHED_GETAFFINITY = findFunction("sched_getaffinity");
     private static final MemorySegment SCHED_SETAFFINITY = findFunction("sched_setaffinity");
@@ -66,16 +56,11 @@ public final class Linux {
         callFunction(findFunction("prctl"), PR_SET_TIMERSLACK, 1, 0);
     }
 
-    /** Returns the CPU time of a thread of this process. */
-    static long getThreadCpuNanos(int threadId) {
-        return readClockNanos((~threadId << 3) | THREAD_CPU_CLOCK);
-    }
-
     /** Returns the CPU time of processes, without their children. One that has been reaped counts as 0. */
     public static long sumProcessCpuNanos(List<Integer> pids) {
         long nanos = 0;
         for (int pid : pids) {
-            nanos += readClockNanos((~pid << 3) | PROCESS_CPU_CLOCK);
+            nanos += ThreadCounters.getCurrent().readProcessCpuNanos(pid);
         }
         return nanos;
     }
@@ -88,23 +73,6 @@ public final class Linux {
                 // A sandbox may lack timers on CPU clocks.
                 LockSupport.parkNanos(nanos);
             }
-        }
-    }
-
-    private static long readClockNanos(int clockId) {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment timespec = arena.allocate(JAVA_LONG, 2);
-            callFunction(CLOCK_GETTIME, clockId, timespec.address(), 0);
-            return timespec.get(JAVA_LONG, 0) * 1_000_000_000 + timespec.get(JAVA_LONG, Long.BYTES);
-        }
-    }
-
-    /** Returns how often the calling thread has blocked. */
-    static long getVoluntarySwitchCount() {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment usage = arena.allocate(JAVA_LONG, RUSAGE_WORDS);
-            callFunction(GETRUSAGE, RUSAGE_THREAD, usage.address(), 0);
-            return usage.getAtIndex(JAVA_LONG, RUSAGE_NVCSW_INDEX);
         }
     }
 

@@ -29,7 +29,7 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
         private final Runnable stopAction;
         private final int threadId;
         private final Thread thread = Thread.currentThread();
-        private final long initialFaultCount = PageFaults.countForCurrentThread();
+        private final long initialFaultCount = ThreadCounters.getCurrent().countPageFaults();
         private long tensorBytes;
         private volatile boolean exceeded;
 

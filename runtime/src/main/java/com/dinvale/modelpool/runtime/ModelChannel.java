@@ -8,30 +8,38 @@ import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A model process's blocking end of one {@link ModelProtocol} connection, confined to one thread except for {@link #sendDetail}. */
 final class ModelChannel implements AutoCloseable {
-    private static final int BUFFER_BYTES = 16 << 10;
+    /** Only the pages that frames have used are resident. */
+    private static final int BUFFER_BYTES = 128 << 10;
+
     private static final int MAX_TEXT_LENGTH = 1000;
 
-    private final SocketChannel socket;
-    private final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES).flip();
-    private final ByteBuffer output = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    private final UnixSocket socket;
+    private final NativeBlock input = new NativeBlock(BUFFER_BYTES);
+    private final NativeBlock output = new NativeBlock(BUFFER_BYTES);
+
+    /** The range of {@link #input} that has been received, and not yet returned. */
+    private int inputStart;
+
+    private int inputEnd;
+    private int outputEnd;
 
     /** The frames that {@link #sendReplies} sends. */
-    private final List<@Nullable ByteBuffer> replies = new ArrayList<>();
+    private @Nullable Reply[] replies = new Reply[1];
+
+    private int replyCount;
 
     /** Holds the frames that exceed the buffers, until the next read. */
-    private @Nullable Arena largeFrames;
+    private final List<NativeBlock> largeFrames = new ArrayList<>(0);
 
     /** The size of the received frame in {@link #largeFrames}. */
     private int largeInputBytes;
@@ -39,8 +47,10 @@ final class ModelChannel implements AutoCloseable {
     /** A frame, whose body is valid until the next read. */
     record Frame(byte kind, ByteBuffer body) {}
 
+    private record Reply(NativeBlock block, int offset, int byteCount) {}
+
     ModelChannel(String socketName, long launchId, int threadIndex, int threadId) throws IOException {
-        socket = SocketChannel.open(UnixDomainSocketAddress.of(socketName));
+        socket = new UnixSocket(socketName);
         startFrame(0, ModelProtocol.HELLO, 16)
                 .putLong(launchId)
                 .putInt(threadIndex)
@@ -50,82 +60,90 @@ final class ModelChannel implements AutoCloseable {
 
     /** Throws {@link EOFException} when the worker has closed the connection, and {@link OutOfMemoryError} after it has skipped a frame for which there is no memory. */
     Frame readFrame() throws IOException {
-        freeLargeFrames();
-        fillInput(ModelProtocol.PREFIX_BYTES);
-        int bodyBytes = input.getInt();
-        byte kind = input.get();
-        if (bodyBytes <= BUFFER_BYTES) {
-            fillInput(bodyBytes);
-            ByteBuffer body = input.slice(input.position(), bodyBytes);
-            input.position(input.position() + bodyBytes);
-            return new Frame(kind, body);
+        if (!largeFrames.isEmpty() || largeInputBytes > 0) {
+            freeLargeFrames();
         }
+        if (inputStart == inputEnd) {
+            inputStart = 0;
+            inputEnd = 0;
+            socket.waitForInput(-1);
+        }
+        fillInput(ModelProtocol.PREFIX_BYTES);
+        int bodyBytes = input.bytes.getInt(inputStart);
+        byte kind = input.bytes.get(inputStart + Integer.BYTES);
+        inputStart += ModelProtocol.PREFIX_BYTES;
+        if (bodyBytes > BUFFER_BYTES) {
+            return new Frame(kind, readLargeBody(bodyBytes));
+        }
+        fillInput(bodyBytes);
+        inputStart += bodyBytes;
+        return new Frame(kind, input.bytes.slice(inputStart - bodyBytes, bodyBytes));
+    }
+
+    private ByteBuffer readLargeBody(int bodyBytes) throws IOException {
         largeInputBytes = bodyBytes;
         ProcessMemory.addInputs(bodyBytes);
-        ByteBuffer body;
+        NativeBlock body;
         try {
-            body = allocateLargeFrame(bodyBytes).put(input);
+            body = allocateLargeFrame(bodyBytes);
         } catch (OutOfMemoryError e) {
-            skipBytes(bodyBytes);
+            for (int remaining = bodyBytes; remaining > 0; remaining -= BUFFER_BYTES) {
+                fillInput(Math.min(remaining, BUFFER_BYTES));
+                inputStart += Math.min(remaining, BUFFER_BYTES);
+            }
             throw e;
         }
-        readAtLeast(body, bodyBytes);
-        return new Frame(kind, body.flip());
+        int bufferedBytes = inputEnd - inputStart;
+        body.bytes.put(0, input.bytes, inputStart, bufferedBytes);
+        inputStart = inputEnd;
+        socket.receiveAtLeast(body.address + bufferedBytes, bodyBytes - bufferedBytes, bodyBytes - bufferedBytes);
+        return body.bytes;
     }
 
     private void freeLargeFrames() {
-        if (largeFrames != null) {
-            largeFrames.close();
-            largeFrames = null;
-            ProcessMemory.removeInputs(largeInputBytes);
-            largeInputBytes = 0;
-        }
+        largeFrames.forEach(NativeBlock::close);
+        largeFrames.clear();
+        ProcessMemory.removeInputs(largeInputBytes);
+        largeInputBytes = 0;
     }
 
-    private void skipBytes(int byteCount) throws IOException {
-        for (int remaining = byteCount; remaining > 0; remaining -= BUFFER_BYTES) {
-            fillInput(Math.min(remaining, BUFFER_BYTES));
-            input.position(input.position() + Math.min(remaining, BUFFER_BYTES));
-        }
-    }
-
+    /** Makes the buffer hold {@code byteCount} bytes from {@link #inputStart}. */
     private void fillInput(int byteCount) throws IOException {
-        if (input.remaining() < byteCount) {
-            readAtLeast(input.compact(), byteCount);
-            input.flip();
+        if (inputStart + byteCount > BUFFER_BYTES) {
+            input.bytes.put(0, input.bytes, inputStart, inputEnd - inputStart);
+            inputEnd -= inputStart;
+            inputStart = 0;
         }
+        inputEnd += socket.receiveAtLeast(
+                input.address + inputEnd, inputStart + byteCount - inputEnd, BUFFER_BYTES - inputEnd);
     }
 
-    private void readAtLeast(ByteBuffer target, int byteCount) throws IOException {
-        while (target.position() < byteCount) {
-            if (socket.read(target) < 0) {
-                throw new EOFException("the worker closed the connection");
-            }
-        }
+    private NativeBlock allocateLargeFrame(int byteCount) {
+        largeFrames.add(new NativeBlock(byteCount));
+        return largeFrames.getLast();
     }
 
-    @SuppressWarnings("MustBeClosedChecker") // The next read closes the arena.
-    private ByteBuffer allocateLargeFrame(int byteCount) {
-        if (largeFrames == null) {
-            largeFrames = Arena.ofConfined();
-        }
-        return ProcessMemory.allocateBuffer(largeFrames, byteCount).asByteBuffer();
-    }
-
+    /** Returns a buffer whose position is that of the body. */
     private ByteBuffer startFrame(int index, byte kind, int bodyBytes) {
         int frameBytes = ModelProtocol.REPLY_PREFIX_BYTES + bodyBytes;
-        ByteBuffer frame;
-        if (frameBytes <= output.remaining()) {
-            frame = output.slice(output.position(), frameBytes);
-            output.position(output.position() + frameBytes);
+        Reply reply;
+        if (frameBytes <= BUFFER_BYTES - outputEnd) {
+            reply = new Reply(output, outputEnd, frameBytes);
+            outputEnd += frameBytes;
         } else {
-            frame = allocateLargeFrame(frameBytes);
+            reply = new Reply(allocateLargeFrame(frameBytes), 0, frameBytes);
         }
-        while (replies.size() <= index) {
-            replies.add(null);
+        if (index >= replies.length) {
+            replies = Arrays.copyOf(replies, 2 * index);
         }
-        replies.set(index, frame);
-        return frame.putInt(bodyBytes).put(kind).putLong(0).putLong(0);
+        replies[index] = reply;
+        replyCount = Math.max(replyCount, index + 1);
+        return reply.block
+                .bytes
+                .order(ByteOrder.BIG_ENDIAN)
+                .putInt(reply.offset, bodyBytes)
+                .put(reply.offset + Integer.BYTES, kind)
+                .position(reply.offset + ModelProtocol.REPLY_PREFIX_BYTES);
     }
 
     /** Replaces the frame that {@link #sendReply} sends. */
@@ -156,12 +174,17 @@ final class ModelChannel implements AutoCloseable {
         return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)).getBytes(UTF_8);
     }
 
-    void sendDetail(String detail) throws IOException {
+    synchronized void sendDetail(String detail) throws IOException {
         byte[] body = encodeText(detail);
-        writeFrame(ByteBuffer.allocate(ModelProtocol.REPLY_PREFIX_BYTES + body.length)
-                .putInt(0, body.length)
-                .put(Integer.BYTES, ModelProtocol.DETAIL)
-                .put(ModelProtocol.REPLY_PREFIX_BYTES, body));
+        try (NativeBlock frame = new NativeBlock(ModelProtocol.REPLY_PREFIX_BYTES + body.length)) {
+            frame.bytes
+                    .putInt(body.length)
+                    .put(ModelProtocol.DETAIL)
+                    .putLong(0)
+                    .putLong(0)
+                    .put(body);
+            socket.sendBytes(frame.address, frame.bytes.position());
+        }
     }
 
     void setResultReply(int index, List<Tensor> outputs, byte[] parameterRecords) {
@@ -172,42 +195,44 @@ final class ModelChannel implements AutoCloseable {
         }
         ByteBuffer frame = startFrame(index, ModelProtocol.RESULT, bodyBytes);
         TensorBatch.encodeTensors(outputs, frame);
-        frame.put(parameterRecords);
+        if (parameterRecords.length > 0) {
+            frame.put(parameterRecords);
+        }
     }
 
     void sendReply() throws IOException {
         sendReplies(0, 0);
     }
 
-    /** Sends the replies to a batch, which has had these times. */
+    /** Sends the replies to a batch, which has had these times. Frames that follow one another in memory share a call. */
     synchronized void sendReplies(long cpuNanos, long blockedNanos) throws IOException {
-        ByteBuffer[] frames = new ByteBuffer[replies.size()];
-        for (int index = 0; index < frames.length; index++) {
-            frames[index] = Objects.requireNonNull(replies.get(index), "a request has no outcome")
+        long start = output.address;
+        int byteCount = 0;
+        for (int index = 0; index < replyCount; index++) {
+            Reply reply = Objects.requireNonNull(replies[index], "a request has no outcome");
+            replies[index] = null;
+            reply.block
+                    .bytes
                     .order(ByteOrder.BIG_ENDIAN)
-                    .putLong(ModelProtocol.PREFIX_BYTES, cpuNanos)
-                    .putLong(ModelProtocol.PREFIX_BYTES + Long.BYTES, blockedNanos)
-                    .flip();
+                    .putLong(reply.offset + ModelProtocol.PREFIX_BYTES, cpuNanos)
+                    .putLong(reply.offset + ModelProtocol.PREFIX_BYTES + Long.BYTES, blockedNanos);
+            if (reply.block.address + reply.offset != start + byteCount) {
+                socket.sendBytes(start, byteCount);
+                start = reply.block.address + reply.offset;
+                byteCount = 0;
+            }
+            byteCount += reply.byteCount;
         }
-        replies.clear();
-        output.clear();
-        if (frames.length == 1) {
-            writeFrame(frames[0]);
-        }
-        while (frames[frames.length - 1].hasRemaining()) {
-            socket.write(frames);
-        }
-    }
-
-    private synchronized void writeFrame(ByteBuffer frame) throws IOException {
-        while (frame.hasRemaining()) {
-            socket.write(frame);
-        }
+        replyCount = 0;
+        outputEnd = 0;
+        socket.sendBytes(start, byteCount);
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         freeLargeFrames();
+        input.close();
+        output.close();
         socket.close();
     }
 }

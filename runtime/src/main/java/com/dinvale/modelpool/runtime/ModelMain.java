@@ -113,7 +113,7 @@ public final class ModelMain {
             RequestControl control = new RequestControl(threadId);
             controlsByThreadId.put(threadId, control);
             try (ModelChannel channel = new ModelChannel(socketName, launchId, threadIndex, threadId);
-                    RequestMeter meter = new RequestMeter(threadId)) {
+                    RequestMeter meter = new RequestMeter(control)) {
                 new RequestLoop(channel, control, meter, runnerSupplier).serveBatches();
             }
         } catch (IOException expected) {

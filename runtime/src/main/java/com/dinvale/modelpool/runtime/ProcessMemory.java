@@ -75,10 +75,15 @@ final class ProcessMemory {
     }
 
     /** Throws {@link OutOfMemoryError} beyond the limit. */
-    static MemorySegment allocateBuffer(Arena arena, long byteCount) {
+    static void checkRoom(long byteCount) {
         if (byteCount >= MIN_CHECKED_BYTES && !makeRoom(byteCount)) {
             throw new OutOfMemoryError("a buffer of " + byteCount + " bytes exceeds the limit");
         }
+    }
+
+    /** Throws {@link OutOfMemoryError} beyond the limit. */
+    static MemorySegment allocateBuffer(Arena arena, long byteCount) {
+        checkRoom(byteCount);
         return arena.allocate(byteCount);
     }
 

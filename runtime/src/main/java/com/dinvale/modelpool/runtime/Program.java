@@ -169,11 +169,12 @@ final class Program {
             boolean active = cpuNanos != sampledCpuNanos;
             sampledCpuNanos = cpuNanos;
             if (active || stoppedByOthers || memory.isMeasurementDue()) {
-                long startCpuNanos = Linux.getThreadCpuNanos(0);
+                long startCpuNanos = ThreadCounters.getCurrent().readThreadCpuNanos(0);
                 pids = listProcesses();
                 treeCpuNanos = BackgroundCpuBudget.readCpuNanos(pids);
                 long roomBytes = sampleProcesses(pids, treeCpuNanos);
-                periodNanos = selectPeriodNanos(roomBytes, Linux.getThreadCpuNanos(0) - startCpuNanos);
+                periodNanos =
+                        selectPeriodNanos(roomBytes, ThreadCounters.getCurrent().readThreadCpuNanos(0) - startCpuNanos);
                 if (!stoppedByOthers) {
                     runningNanos = clock.getNanos();
                 }

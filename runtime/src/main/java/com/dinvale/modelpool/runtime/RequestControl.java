@@ -50,7 +50,11 @@ final class RequestControl {
         timerNanos = 0;
         timerLimitNanos = Long.MAX_VALUE;
         timerUpdateNanos = System.nanoTime();
-        startCpuNanos = timed ? 0 : Linux.getThreadCpuNanos(threadId);
+    }
+
+    /** Precedes {@link #beginRequest}: the request's CPU time counts from this value of the thread's clock. */
+    synchronized void setStartCpuNanos(long nanos) {
+        startCpuNanos = nanos;
     }
 
     synchronized void cancelRequest(long number) {
@@ -82,7 +86,7 @@ final class RequestControl {
         if (number != sequence || !begun) {
             return 0;
         }
-        return timed ? updateTimer() : Linux.getThreadCpuNanos(threadId) - startCpuNanos;
+        return timed ? updateTimer() : ThreadCounters.getCurrent().readThreadCpuNanos(threadId) - startCpuNanos;
     }
 
     synchronized long getCostNanos() {

@@ -41,7 +41,7 @@ final class RequestLoop {
             return;
         }
         BatchRunner runner = runnerSupplier.get();
-        meter.startRequest(runner.getSuspension());
+        meter.startBatch(runner.getSuspension());
         control.beginRequest(number, body.getInt(), runner.getSuspension() != ModelProtocol.Suspension.SIGNAL);
         boolean joins = body.getInt() != 0;
         int memberCount = body.getInt();
@@ -59,7 +59,7 @@ final class RequestLoop {
             }
         }
         members.clear();
-        meter.finishRequest(control, number);
+        meter.finishBatch();
         channel.sendReplies(meter.getCpuNanos(), meter.getBlockedNanos());
     }
 

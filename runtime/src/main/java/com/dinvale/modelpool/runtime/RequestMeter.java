@@ -1,72 +1,70 @@
 package com.dinvale.modelpool.runtime;
 
 import com.dinvale.modelpool.runtime.ModelProtocol.Suspension;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
 
 /**
- * Measures the CPU time and the blocked time of one thread's requests. The worker takes the rest of a request's time as
- * its wait for a CPU, which thus includes what no counter of the thread shows: stolen and throttled time. Confined to
- * that thread.
+ * Measures the CPU time and the blocked time of one thread's batches. The worker takes the rest of a batch's time as its
+ * wait for a CPU, which thus includes what no counter of the thread shows: stolen and throttled time. Confined to that
+ * thread.
  */
 final class RequestMeter implements AutoCloseable {
-    private final int threadId;
-    private final byte[] text = new byte[64];
+    private final ThreadCounters counters = ThreadCounters.getCurrent();
+    private final RequestControl control;
 
-    /** Null on a kernel without scheduler statistics, where a request that blocks at all counts as never waiting. */
-    private final @Nullable RandomAccessFile schedstat = openSchedstat();
+    /** -1 on a kernel without scheduler statistics, where a request that blocks at all counts as never waiting. */
+    private final int schedstatDescriptor = openSchedstat();
 
-    /** Null between requests. */
-    private @Nullable Suspension suspension;
-
-    private long totalCpuNanos;
+    private Suspension suspension = Suspension.TIMER;
+    private long totalCpuNanos = counters.readThreadCpuNanos(0);
     private long startNanos;
     private long startSwitchCount;
     private long startRunQueueNanos;
     private long cpuNanos;
     private long blockedNanos;
 
-    RequestMeter(int threadId) {
-        this.threadId = threadId;
-        totalCpuNanos = Linux.getThreadCpuNanos(threadId);
+    RequestMeter(RequestControl control) {
+        this.control = control;
     }
 
-    private static @Nullable RandomAccessFile openSchedstat() {
+    private static int openSchedstat() {
         try {
-            return new RandomAccessFile("/proc/thread-self/schedstat", "r");
-        } catch (FileNotFoundException e) {
-            return null;
+            return Linux.openReadOnly(Path.of("/proc/thread-self/schedstat"));
+        } catch (IOException e) {
+            return -1;
         }
     }
 
-    void startRequest(Suspension next) throws IOException {
+    /** The CPU time counts from the end of the previous batch, so it includes the reading of the inputs. */
+    void startBatch(Suspension next) {
         suspension = next;
+        if (next == Suspension.SIGNAL) {
+            control.setStartCpuNanos(totalCpuNanos);
+            startSwitchCount = counters.countVoluntarySwitches();
+        }
         if (next != Suspension.TIMER) {
-            startSwitchCount = Linux.getVoluntarySwitchCount();
-            startRunQueueNanos = readRunQueueNanos();
+            startRunQueueNanos = counters.readRunQueueNanos(schedstatDescriptor);
             startNanos = System.nanoTime();
         }
     }
 
-    /** The CPU time counts from the end of the previous request, so it includes the reading of the inputs. */
-    void finishRequest(RequestControl control, long number) throws IOException {
+    void finishBatch() {
         long previousCpuNanos = totalCpuNanos;
-        totalCpuNanos = Linux.getThreadCpuNanos(threadId);
+        totalCpuNanos = counters.readThreadCpuNanos(0);
         cpuNanos = totalCpuNanos - previousCpuNanos;
-        long costNanos = switch (suspension) {
-            case null -> 0;
-            // The timer stops at the time that the model has asked for, however late the thread wakes.
-            case TIMER -> control.getCostNanos(number);
-            case DELEGATED -> control.getCostNanos(number) - (readRunQueueNanos() - startRunQueueNanos);
-            case SIGNAL ->
-                Linux.getVoluntarySwitchCount() == startSwitchCount
-                        ? 0
-                        : System.nanoTime() - startNanos - (readRunQueueNanos() - startRunQueueNanos);
-        };
-        blockedNanos = Math.max(0, costNanos - cpuNanos);
-        suspension = null;
+        // The timer stops at the time that the model has asked for, however late the thread wakes.
+        long idleNanos =
+                (suspension == Suspension.SIGNAL ? System.nanoTime() - startNanos : control.getCostNanos()) - cpuNanos;
+        if (idleNanos <= 0
+                || (suspension == Suspension.SIGNAL && counters.countVoluntarySwitches() == startSwitchCount)) {
+            blockedNanos = 0;
+        } else if (suspension == Suspension.TIMER) {
+            blockedNanos = idleNanos;
+        } else {
+            blockedNanos =
+                    Math.max(0, idleNanos - (counters.readRunQueueNanos(schedstatDescriptor) - startRunQueueNanos));
+        }
     }
 
     long getCpuNanos() {
@@ -77,28 +75,8 @@ final class RequestMeter implements AutoCloseable {
         return blockedNanos;
     }
 
-    /** The file has three numbers: the thread's CPU time, its time in a run queue, and its time slices. */
-    private long readRunQueueNanos() throws IOException {
-        if (schedstat == null) {
-            return 0;
-        }
-        schedstat.seek(0);
-        int length = schedstat.read(text);
-        long nanos = 0;
-        for (int index = 0, fieldIndex = 0; index < length && fieldIndex < 2; index++) {
-            if (text[index] == ' ') {
-                fieldIndex++;
-            } else if (fieldIndex == 1) {
-                nanos = 10 * nanos + text[index] - '0';
-            }
-        }
-        return nanos;
-    }
-
     @Override
-    public void close() throws IOException {
-        if (schedstat != null) {
-            schedstat.close();
-        }
+    public void close() {
+        Linux.closeDescriptor(schedstatDescriptor);
     }
 }

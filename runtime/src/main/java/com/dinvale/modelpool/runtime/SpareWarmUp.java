@@ -49,9 +49,10 @@ final class SpareWarmUp {
         List<Tensor> inputs = List.of(Tensor.createBytes("input", new byte[100]));
         int inputBytes = TensorBatch.getEncodedSize(inputs);
         ByteBuffer request = ByteBuffer.allocateDirect(BUFFER_BYTES)
-                .putInt(3 * Integer.BYTES + inputBytes)
+                .putInt(4 * Integer.BYTES + inputBytes)
                 .put(ModelProtocol.REQUEST)
                 .putInt(1)
+                .putInt(0)
                 .putInt(1)
                 .putInt(inputBytes);
         TensorBatch.encodeTensors(inputs, request);

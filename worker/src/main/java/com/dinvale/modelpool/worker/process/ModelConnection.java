@@ -2,27 +2,37 @@ package com.dinvale.modelpool.worker.process;
 
 import com.dinvale.modelpool.runtime.ModelProtocol;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoEvent;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongFunction;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The worker's end of one {@link ModelProtocol} connection. */
-final class ModelConnection extends ByteToMessageDecoder {
+/**
+ * The worker's end of one {@link ModelProtocol} connection. It uses its socket directly, because on cold caches a
+ * channel's pipeline costs more than the system calls (journal/request-cost.md). Confined to the worker's loop.
+ */
+final class ModelConnection implements EpollIoHandle {
     private static final Logger LOG = LoggerFactory.getLogger(ModelConnection.class);
+    private static final ByteBufAllocator ALLOCATOR = ByteBufAllocator.DEFAULT;
+    private static final EpollIoOps READ_AND_WRITE = EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLOUT);
 
-    /** A larger body is collected in parts, because one buffer would be copied whenever it grows. */
-    private static final int MAX_CONTIGUOUS_BYTES = 256 << 10;
-
-    /** Copying this much costs less than a buffer of its own in a write. */
-    private static final int MAX_COPIED_BYTES = 16 << 10;
+    /** A larger body is collected in parts that the allocator pools. One event moves at most this much each way. */
+    private static final int MAX_PART_BYTES = 256 << 10;
 
     /** What the model process has measured of the batch that a frame answers. */
     record Cost(long cpuNanos, long blockedNanos) {}
@@ -37,149 +47,284 @@ final class ModelConnection extends ByteToMessageDecoder {
         void onDisconnected(ModelConnection connection);
     }
 
-    private final Channel channel;
-    private final LongFunction<@Nullable Listener> processesByLaunchId;
+    private final ModelSocket owner;
+    private final Socket socket;
+    private final IoRegistration registration;
+    private final Queue<ByteBuf> unsentBuffers = new ArrayDeque<>(0);
+    private final List<Runnable> closeActions = new ArrayList<>(0);
     private @Nullable Listener process;
-    private @Nullable LargeFrame largeFrame;
+    private boolean closed;
 
-    private record LargeFrame(byte kind, Cost cost, int bodyBytes, CompositeByteBuf body) {}
+    /** What the last read has brought of the next frame's prefix. */
+    private byte[] partialPrefix = {};
 
-    ModelConnection(Channel channel, LongFunction<@Nullable Listener> processesByLaunchId) {
-        this.channel = channel;
-        this.processesByLaunchId = processesByLaunchId;
+    private @Nullable PartialFrame partialFrame;
+
+    /** A frame whose body one read has not brought whole. */
+    private static final class PartialFrame {
+        final byte kind;
+        final Cost cost;
+        final int bodyBytes;
+        final CompositeByteBuf body = ALLOCATOR.compositeDirectBuffer(Integer.MAX_VALUE);
+        ByteBuf part;
+
+        PartialFrame(byte kind, Cost cost, int bodyBytes) {
+            this.kind = kind;
+            this.cost = cost;
+            this.bodyBytes = bodyBytes;
+            part = allocatePart();
+        }
+
+        ByteBuf allocatePart() {
+            int byteCount = Math.min(MAX_PART_BYTES, bodyBytes - body.readableBytes());
+            return ALLOCATOR.directBuffer(byteCount, byteCount);
+        }
     }
 
-    /** Passes a connection of a spare process to the replica that has taken it. */
+    ModelConnection(ModelSocket owner, Socket socket) {
+        this.owner = owner;
+        this.socket = socket;
+        registration = owner.registerReader(this);
+    }
+
+    /** Replaces the listener, when a replica takes over a spare process. */
     void setListener(Listener next) {
         process = next;
     }
 
     /** Takes ownership of {@code body}. A failed write is reported by a later event, never during this call. */
     void writeFrame(byte kind, ByteBuf body) {
-        channel.write(
-                channel.alloc()
-                        .ioBuffer(ModelProtocol.PREFIX_BYTES)
-                        .writeInt(body.readableBytes())
-                        .writeByte(kind),
-                channel.voidPromise());
-        channel.writeAndFlush(body, channel.voidPromise());
+        owner.writeBuffer.clear().putInt(body.readableBytes()).put(kind);
+        appendBytes(body);
+        body.release();
+        sendBytes();
     }
 
     /** Sends a batch, without taking ownership of {@code inputs}. */
     void writeBatch(int slotCount, boolean joins, List<RequestInput> inputs) {
-        int headerBytes = (3 + inputs.size()) * Integer.BYTES;
-        int bodyBytes = headerBytes;
-        int copiedBytes = 0;
+        ByteBuffer frame = owner.writeBuffer
+                .clear()
+                .putInt(0)
+                .put(ModelProtocol.REQUEST)
+                .putInt(slotCount)
+                .putInt(joins ? 1 : 0)
+                .putInt(inputs.size());
+        int inputBytes = 0;
         for (int index = 0; index < inputs.size(); index++) {
-            int inputBytes = inputs.get(index).getContents().readableBytes();
-            bodyBytes = Math.addExact(bodyBytes, inputBytes);
-            copiedBytes += inputBytes;
+            int byteCount = inputs.get(index).getContents().readableBytes();
+            frame.putInt(byteCount);
+            inputBytes = Math.addExact(inputBytes, byteCount);
         }
-        boolean copies = copiedBytes <= MAX_COPIED_BYTES;
-        ByteBuf frame = channel.alloc()
-                .ioBuffer(ModelProtocol.PREFIX_BYTES + (copies ? bodyBytes : headerBytes))
-                .writeInt(bodyBytes)
-                .writeByte(ModelProtocol.REQUEST)
-                .writeInt(slotCount)
-                .writeInt(joins ? 1 : 0)
-                .writeInt(inputs.size());
+        frame.putInt(0, frame.position() - ModelProtocol.PREFIX_BYTES + inputBytes);
         for (int index = 0; index < inputs.size(); index++) {
-            frame.writeInt(inputs.get(index).getContents().readableBytes());
+            appendBytes(inputs.get(index).getContents());
         }
-        for (int index = 0; copies && index < inputs.size(); index++) {
-            ByteBuf contents = inputs.get(index).getContents();
-            frame.writeBytes(contents, contents.readerIndex(), contents.readableBytes());
+        sendBytes();
+    }
+
+    /** Copies {@code source} to the shared buffer if it fits. Otherwise it is sent from its own memory. */
+    private void appendBytes(ByteBuf source) {
+        ByteBuffer frame = owner.writeBuffer;
+        int byteCount = source.readableBytes();
+        if (byteCount <= frame.remaining()) {
+            source.getBytes(source.readerIndex(), frame.limit(frame.position() + byteCount));
+            frame.limit(frame.capacity());
+        } else {
+            sendBytes();
+            queueBuffer(
+                    source.isDirect()
+                            ? source.retainedDuplicate()
+                            : ALLOCATOR.directBuffer(byteCount).writeBytes(source.duplicate()));
         }
-        channel.write(frame, channel.voidPromise());
-        for (int index = 0; !copies && index < inputs.size(); index++) {
-            channel.write(inputs.get(index).getContents().retainedDuplicate(), channel.voidPromise());
+    }
+
+    /** Empties the shared buffer. */
+    private void sendBytes() {
+        ByteBuffer frame = owner.writeBuffer.flip();
+        try {
+            if (!closed && unsentBuffers.isEmpty() && frame.hasRemaining()) {
+                frame.position(socket.send(frame, 0, frame.limit()));
+            }
+            if (frame.hasRemaining()) {
+                queueBuffer(ALLOCATOR.directBuffer(frame.remaining()).writeBytes(frame));
+            }
+        } catch (IOException e) {
+            abandonWrites();
         }
-        channel.flush();
+        frame.clear();
+    }
+
+    private void queueBuffer(ByteBuf buffer) {
+        if (closed) {
+            buffer.release();
+            return;
+        }
+        unsentBuffers.add(buffer);
+        if (unsentBuffers.size() == 1 && !sendQueuedBytes()) {
+            registration.submit(READ_AND_WRITE);
+        }
+    }
+
+    /** Returns whether nothing is left. */
+    private boolean sendQueuedBytes() {
+        try {
+            ByteBuf buffer = unsentBuffers.element();
+            ByteBuffer[] parts =
+                    buffer.nioBuffers(buffer.readerIndex(), Math.min(buffer.readableBytes(), MAX_PART_BYTES));
+            if (!buffer.skipBytes((int) socket.writev(parts, 0, parts.length, MAX_PART_BYTES))
+                    .isReadable()) {
+                unsentBuffers.remove().release();
+            }
+        } catch (IOException e) {
+            abandonWrites();
+        }
+        return unsentBuffers.isEmpty();
+    }
+
+    /** What the process has sent before it closed its end is still read, and then the end of the stream. */
+    private void abandonWrites() {
+        discardUnsentBuffers();
+        try {
+            socket.shutdown();
+        } catch (IOException expected) {
+            // An earlier write has failed too.
+        }
+    }
+
+    private void discardUnsentBuffers() {
+        unsentBuffers.forEach(ByteBuf::release);
+        unsentBuffers.clear();
+    }
+
+    @Override
+    public FileDescriptor fd() {
+        return socket;
+    }
+
+    @Override
+    public void handle(IoRegistration unused, IoEvent event) {
+        EpollIoOps ready = ((EpollIoEvent) event).ops();
+        try {
+            if (ready.contains(EpollIoOps.EPOLLOUT) && (unsentBuffers.isEmpty() || sendQueuedBytes())) {
+                registration.submit(EpollIoOps.EPOLLIN);
+            }
+            if (ready.equals(EpollIoOps.EPOLLOUT)) {
+                return;
+            }
+            if (partialFrame == null) {
+                readFrames();
+            } else {
+                readPart(partialFrame);
+            }
+        } catch (IOException e) {
+            close();
+        } catch (RuntimeException | OutOfMemoryError e) {
+            LOG.error("closing a model connection", e);
+            close();
+        }
+    }
+
+    private int receiveBytes(ByteBuffer target) throws IOException {
+        int byteCount = socket.recv(target, target.position(), target.limit());
+        if (byteCount < 0) {
+            throw new IOException("the model process has closed the connection");
+        }
+        return byteCount;
+    }
+
+    private void readFrames() throws IOException {
+        ByteBuffer input = owner.readBuffer.clear();
+        if (partialPrefix.length > 0) {
+            input.put(partialPrefix);
+        }
+        int end = partialPrefix.length + receiveBytes(input);
+        input.position(0).limit(end);
+        while (!closed && input.remaining() >= ModelProtocol.REPLY_PREFIX_BYTES) {
+            int bodyBytes = input.getInt();
+            byte kind = input.get();
+            Cost cost = new Cost(input.getLong(), input.getLong());
+            if (bodyBytes < 0 || bodyBytes > ModelProtocol.MAX_BODY_BYTES) {
+                throw new IllegalStateException(
+                        "a frame has " + bodyBytes + " bytes; the limit is " + ModelProtocol.MAX_BODY_BYTES);
+            }
+            if (bodyBytes > input.remaining()) {
+                partialFrame = new PartialFrame(kind, cost, bodyBytes);
+                partialFrame.part.writeBytes(input);
+            } else {
+                ByteBuf body = ALLOCATOR.directBuffer(bodyBytes).writeBytes(input.limit(input.position() + bodyBytes));
+                input.limit(end);
+                deliverFrame(kind, cost, body);
+            }
+        }
+        if (input.hasRemaining() || partialPrefix.length > 0) {
+            partialPrefix = new byte[input.remaining()];
+            input.get(partialPrefix);
+        }
+    }
+
+    private void readPart(PartialFrame frame) throws IOException {
+        ByteBuf part = frame.part;
+        int end = part.writerIndex() + receiveBytes(part.internalNioBuffer(part.writerIndex(), part.writableBytes()));
+        if (part.writerIndex(end).isWritable()) {
+            return;
+        }
+        frame.body.addComponent(true, part);
+        if (frame.body.readableBytes() < frame.bodyBytes) {
+            // The body owns the previous part, even if this allocation fails.
+            frame.part = Unpooled.EMPTY_BUFFER;
+            frame.part = frame.allocatePart();
+        } else {
+            partialFrame = null;
+            deliverFrame(frame.kind, frame.cost, frame.body);
+        }
+    }
+
+    /** Takes ownership of {@code body}. */
+    private void deliverFrame(byte kind, Cost cost, ByteBuf body) throws IOException {
+        try {
+            if (process != null) {
+                process.onFrame(this, kind, cost, body);
+                return;
+            }
+            process = kind == ModelProtocol.HELLO ? owner.processesByLaunchId.apply(body.readLong()) : null;
+            if (process == null) {
+                close();
+            } else {
+                process.onConnected(this, body.readInt(), body.readInt());
+            }
+        } finally {
+            body.release();
+        }
     }
 
     /** Runs {@code action} once every frame has been delivered, which is after the connection has closed. */
     void runAfterClose(Runnable action) {
-        channel.closeFuture().addListener(_ -> channel.eventLoop().execute(action));
-    }
-
-    void close() {
-        channel.close();
-    }
-
-    @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) throws IOException {
-        if (largeFrame != null) {
-            readPart(largeFrame, input);
-            return;
-        }
-        if (input.readableBytes() < ModelProtocol.REPLY_PREFIX_BYTES) {
-            return;
-        }
-        int bodyBytes = input.getInt(input.readerIndex());
-        if (bodyBytes < 0 || bodyBytes > ModelProtocol.MAX_BODY_BYTES) {
-            input.clear();
-            throw new CorruptedFrameException(
-                    "a frame has " + bodyBytes + " bytes; the limit is " + ModelProtocol.MAX_BODY_BYTES);
-        }
-        if (input.readableBytes() - ModelProtocol.REPLY_PREFIX_BYTES < Math.min(bodyBytes, MAX_CONTIGUOUS_BYTES)) {
-            return;
-        }
-        byte kind = input.skipBytes(Integer.BYTES).readByte();
-        Cost cost = new Cost(input.readLong(), input.readLong());
-        if (bodyBytes > MAX_CONTIGUOUS_BYTES) {
-            largeFrame =
-                    new LargeFrame(kind, cost, bodyBytes, channel.alloc().compositeDirectBuffer(Integer.MAX_VALUE));
+        if (closed) {
+            owner.loop.execute(action);
         } else {
-            deliverFrame(kind, cost, input.readSlice(bodyBytes));
+            closeActions.add(action);
         }
     }
 
-    private void readPart(LargeFrame frame, ByteBuf input) throws IOException {
-        int partBytes = Math.min(MAX_CONTIGUOUS_BYTES, frame.bodyBytes - frame.body.readableBytes());
-        if (input.readableBytes() < partBytes) {
+    /** The listener learns of it by a later event. */
+    @Override
+    public void close() {
+        if (closed) {
             return;
         }
-        frame.body.addComponent(true, channel.alloc().ioBuffer(partBytes).writeBytes(input, partBytes));
-        if (frame.body.readableBytes() == frame.bodyBytes) {
-            largeFrame = null;
-            try {
-                deliverFrame(frame.kind, frame.cost, frame.body);
-            } finally {
-                frame.body.release();
+        closed = true;
+        ModelSocket.closeSocket(registration, socket);
+        discardUnsentBuffers();
+        if (partialFrame != null) {
+            partialFrame.part.release();
+            partialFrame.body.release();
+            partialFrame = null;
+        }
+        closeActions.forEach(owner.loop::execute);
+        owner.loop.execute(() -> {
+            if (process != null) {
+                process.onDisconnected(this);
             }
-        }
-    }
-
-    private void deliverFrame(byte kind, Cost cost, ByteBuf body) throws IOException {
-        if (process != null) {
-            process.onFrame(this, kind, cost, body);
-            return;
-        }
-        process = kind == ModelProtocol.HELLO ? processesByLaunchId.apply(body.readLong()) : null;
-        if (process == null) {
-            close();
-        } else {
-            process.onConnected(this, body.readInt(), body.readInt());
-        }
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException)) {
-            LOG.error("closing a model connection", cause);
-        }
-        close();
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) throws Exception {
-        super.channelInactive(context);
-        if (largeFrame != null) {
-            largeFrame.body.release();
-            largeFrame = null;
-        }
-        if (process != null) {
-            process.onDisconnected(this);
-        }
+        });
     }
 }

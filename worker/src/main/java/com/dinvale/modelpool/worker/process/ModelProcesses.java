@@ -9,12 +9,6 @@ import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.runtime.ModelProtocol;
 import com.dinvale.modelpool.transport.NodeLoop;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.epoll.EpollServerDomainSocketChannel;
-import io.netty.channel.unix.DomainSocketAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +37,7 @@ public final class ModelProcesses implements AutoCloseable {
 
     private final Map<Long, ModelProcess> processesByLaunchId = new LinkedHashMap<>();
     private final SpareProcesses spares;
-    private final Channel listener;
+    private final ModelSocket listener;
     private final int directoryDescriptor;
     private final PauseAwareClock watchdogClock;
     private final Scheduler.Timer watchdog;
@@ -143,25 +137,13 @@ public final class ModelProcesses implements AutoCloseable {
         return process != null ? process : spares.findSpare(launchId);
     }
 
-    private Channel listen(String socketPath) {
-        Channel channel = new ServerBootstrap()
-                .group(loop.getEventLoop())
-                .channel(EpollServerDomainSocketChannel.class)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel accepted) {
-                        accepted.pipeline().addLast(new ModelConnection(accepted, ModelProcesses.this::findProcess));
-                    }
-                })
-                .register()
-                .channel();
-        ChannelFuture bound = channel.bind(new DomainSocketAddress(socketPath));
-        if (!bound.isSuccess()) {
-            channel.close();
+    private ModelSocket listen(String socketPath) {
+        try {
+            return new ModelSocket(loop, socketPath, this::findProcess);
+        } catch (IOException e) {
             throw new OperationFailedException(
-                    "cannot create a socket in " + command.getWorkingDirectory() + ": " + bound.cause(), bound.cause());
+                    "cannot create a socket in " + command.getWorkingDirectory() + ": " + e, e);
         }
-        return channel;
     }
 
     /** Returns a replica whose load has not been started. If it is {@code urgent}, it takes the spare process of its kind. */
@@ -210,6 +192,7 @@ public final class ModelProcesses implements AutoCloseable {
         spares.close();
         List.copyOf(processesByLaunchId.values()).forEach(ModelProcess::stopProcess);
         launcher.execute(context.log()::close);
-        listener.close().addListener(closed -> Linux.closeDescriptor(directoryDescriptor));
+        listener.close();
+        Linux.closeDescriptor(directoryDescriptor);
     }
 }
