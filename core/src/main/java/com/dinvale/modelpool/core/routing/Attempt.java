@@ -63,6 +63,12 @@ final class Attempt<P> {
     private boolean cancelled;
     private boolean paceRecorded;
     private long stopNanos;
+
+    /** The size of the result that the worker holds until it gets a credit, and since when; 0 for none. */
+    private int heldResultBytes;
+
+    private long heldSinceNanos;
+    private long creditWaitNanos;
     private Scheduler.@Nullable Timer timer;
     private Scheduler.@Nullable Timer unprovenTimer;
     private ModelStatistics.@Nullable RunningAttempt running;
@@ -109,6 +115,7 @@ final class Attempt<P> {
                 .setRuntime(replica.version.getRuntime())
                 .setMemoryBytes(replica.version.getMemoryBytes())
                 .setMode(mode)
+                .setResultCreditBytes(call.getResultCreditBytes())
                 .setUnbatched(call.unbatched)
                 .setCaller(call.getBatchingCaller(replica))
                 .setWaitingCount(call.queue.countCalls())
@@ -121,7 +128,7 @@ final class Attempt<P> {
         trial = model.getExecutionNanos() > deadlineNanos - sentNanos;
         if (unproven && route.hedging && route.replicas.hasAlternative(replica, call.criteria)) {
             unprovenTimer = model.gateway.scheduler.schedule(computeRepeatDelayNanos(deadlineNanos - sentNanos), () -> {
-                if (isPending()) {
+                if (isPending() && heldResultBytes == 0) {
                     markOverdue();
                 }
             });
@@ -161,6 +168,7 @@ final class Attempt<P> {
     void onMessage(WorkerMessage message, P outputs, long nowNanos) {
         switch (message.getBodyCase()) {
             case STARTED -> onStarted(message.getStarted().getWaitNanos(), nowNanos);
+            case RESULT_READY -> onResultReady(message.getResultReady().getResultBytes(), nowNanos);
             case REFUSED -> onRefused(message.getRefused(), nowNanos);
             case COMPLETED -> onCompleted(message.getCompleted(), outputs, nowNanos);
             default ->
@@ -176,6 +184,32 @@ final class Attempt<P> {
         setUnconfirmed(true);
         overdue = overdue && call.hasOtherAttempt();
         awaitResult(waitNanos, nowNanos);
+    }
+
+    /** The wait for a credit is the caller's, so no timeout runs. */
+    private void onResultReady(int resultBytes, long nowNanos) {
+        setUnconfirmed(false);
+        cancelTimeout();
+        heldResultBytes = resultBytes;
+        heldSinceNanos = nowNanos;
+        if (!cancelled) {
+            overdue = false;
+            call.onResultReady(this, resultBytes);
+        } else if (unproven) {
+            // The outcome judges the version, also if nobody needs the result.
+            sendCreditIfSufficient(resultBytes);
+        }
+    }
+
+    void sendCreditIfSufficient(int creditBytes) {
+        if (heldResultBytes > 0 && heldResultBytes <= creditBytes) {
+            heldResultBytes = 0;
+            creditWaitNanos = model.gateway.scheduler.getNanos() - heldSinceNanos;
+            expectedStartNanos += creditWaitNanos;
+            session.sendResultCredit(id, model.name);
+            initialTransferNanos = session.getTransferNanos(id);
+            setTimeout(model.getReplyTimeoutNanos(), this::probeProgress);
+        }
     }
 
     private void setUnconfirmed(boolean value) {
@@ -209,7 +243,7 @@ final class Attempt<P> {
     /** {@code progress} is null if the worker does not hold the attempt. */
     private void onProgress(@Nullable Progress progress) {
         setUnconfirmed(false);
-        if (!isPending()) {
+        if (!isPending() || heldResultBytes > 0) {
             return;
         }
         DigestProfile peers = replica.health.peers;
@@ -385,7 +419,8 @@ final class Attempt<P> {
         long costNanos = (completed.getServiceNanos() - completed.getCpuWaitNanos()) / batchSize;
         boolean sampled = representsBatch(batchSize);
         model.cpuWait.addSample((double) completed.getCpuWaitNanos());
-        long transitNanos = Math.max(0, nowNanos - sentNanos - completed.getQueueNanos() - completed.getServiceNanos());
+        long transitNanos = Math.max(
+                0, nowNanos - sentNanos - creditWaitNanos - completed.getQueueNanos() - completed.getServiceNanos());
         // A worker cannot see how long a message has waited for its event loop. The limit keeps a slow network out.
         long unseenWaitNanos = Math.min(transitNanos, 2 * completed.getCpuWaitNanos());
         recordPressure(
@@ -414,7 +449,7 @@ final class Attempt<P> {
                 model.cost.addSample(Math.min(costNanos, sampleLimitNanos));
                 route.statistics.recordServiceTime(costNanos);
                 model.preemptedTime.addSample(completed.getPreemptedNanos());
-                model.responseTime.addSample(nowNanos - sentNanos);
+                model.responseTime.addSample(nowNanos - sentNanos - creditWaitNanos);
             }
             if (detached && nowNanos - stopNanos < 0) {
                 route.statistics.recordUnusedResult(replica.version);

@@ -47,6 +47,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     private Scheduler.@Nullable Timer deadlineTimer;
     private @Nullable P inputs;
     private int inputBytes;
+    private int resultCreditBytes;
     private @Nullable Long inputChecksum;
     private long submittedNanos;
     private @Nullable Target admissionTarget;
@@ -134,6 +135,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             return;
         }
         inputs = payload;
+        resultCreditBytes = caller.getResultCreditBytes();
         inputBytes = route.host.getPayloadBytes(payload);
         submittedNanos = scheduler.getNanos();
         route.occupancy.addUsage(0, inputBytes);
@@ -174,6 +176,49 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         return inputChecksum;
     }
 
+    int getResultCreditBytes() {
+        return resultCreditBytes;
+    }
+
+    void onResultReady(Attempt<P> attempt, int resultBytes) {
+        if (resultBytes <= resultCreditBytes) {
+            attempt.sendCreditIfSufficient(resultCreditBytes);
+        } else {
+            caller.onResultReady(resultBytes);
+        }
+    }
+
+    @Override
+    public void grantResultCredit(int resultBytes) {
+        if (state == State.ADMITTED) {
+            resultCreditBytes = Math.max(resultCreditBytes, resultBytes);
+            attempts.forEach(attempt -> attempt.sendCreditIfSufficient(resultCreditBytes));
+        }
+    }
+
+    @Override
+    public void releaseInputs() {
+        if (inputs != null) {
+            recordInputCompletion();
+            queue.removeCall(this);
+            route.host.releasePayload(inputs);
+            inputs = null;
+            if (attempts.isEmpty()) {
+                failWithLostResult();
+            }
+        }
+    }
+
+    private void recordInputCompletion() {
+        if (inputs != null) {
+            route.quarantine.recordCompletion(inputBytes, this::getInputChecksum);
+        }
+    }
+
+    private void failWithLostResult() {
+        failWithFallback(timeoutReason, "lost its result on " + workerId + " while this gateway had no buffer for it");
+    }
+
     @Override
     public void rejectInputs(Failure failure) {
         failCall(failure);
@@ -212,7 +257,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             return;
         }
         workerId = attempt.replica.workerId;
-        route.quarantine.recordCompletion(inputBytes, this::getInputChecksum);
+        recordInputCompletion();
         boolean rejected = completed.getStatus() == Completed.Status.INVALID_INPUT;
         if (rejected && attempt.unproven && route.replicas.hasAlternative(attempt.replica, criteria)) {
             rejectingVersion = attempt.replica.version;
@@ -267,10 +312,13 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         if (state == State.FINISHED || hasPendingAttempt()) {
             return;
         }
+        if (inputs == null && attempts.isEmpty()) {
+            failWithLostResult();
+        }
         boolean tooLate = cause == Refused.Cause.EXPIRED
                 && getRemainingNanos(scheduler.getNanos()) <= model.serviceTime.getMeanNanos();
         // An overdue attempt was replaced already, unless the budget forbade it.
-        if (!tooLate && (attempt.isPending() || attempts.isEmpty())) {
+        if (!tooLate && inputs != null && (attempt.isPending() || attempts.isEmpty())) {
             dispatchCall();
         }
     }
@@ -373,7 +421,8 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
 
     private boolean tryRepeat(AttemptEvent event) {
         long nowNanos = scheduler.getNanos();
-        if (criteria.getExecutionCount() >= THRESHOLDS.maxExecutions()
+        if (inputs == null
+                || criteria.getExecutionCount() >= THRESHOLDS.maxExecutions()
                 || modelFailureCount >= THRESHOLDS.maxModelFailures()
                 || unconfirmedCount
                         >= Math.max(

@@ -10,6 +10,12 @@ public interface CallHandle<P> {
     /** Ends the call through {@link InferenceCall#onFailure}, because its tensors are invalid. */
     void rejectInputs(Failure failure);
 
+    /** Lets the workers send results of up to {@code resultBytes}. */
+    default void grantResultCredit(int resultBytes) {}
+
+    /** Frees the inputs, so that a result that is ready finds a buffer. The call then fails if that result is lost. */
+    default void releaseInputs() {}
+
     /** The caller has disconnected; the call gets no further callback. */
     void cancel();
 }

@@ -32,6 +32,14 @@ public interface InferenceCall<P> {
     /** The caller must now, or later, call {@link CallHandle#submitInputs} or {@link CallHandle#rejectInputs}. */
     void onAdmitted(CallHandle<P> handle);
 
+    /** Returns the size of the largest result that needs no {@link #onResultReady}, or 0 for any size. */
+    default int getResultCreditBytes() {
+        return 0;
+    }
+
+    /** A worker holds a result until the caller has a buffer for it and calls {@link CallHandle#grantResultCredit}. */
+    default void onResultReady(int resultBytes) {}
+
     /** {@code outputs} is valid only during this call. */
     void onResult(String digest, P outputs, CallTrace trace);
 

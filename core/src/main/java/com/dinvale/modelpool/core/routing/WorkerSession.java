@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.proto.Cancel;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.Probe;
+import com.dinvale.modelpool.api.proto.ResultCredit;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.core.WorkerClockListener;
 import com.dinvale.modelpool.core.routing.selection.Replica;
@@ -60,6 +61,7 @@ final class WorkerSession<P> {
         hasMessage = true;
         Attempt<P> attempt = switch (message.getBodyCase()) {
             case STARTED -> attempts.get(message.getStarted().getAttemptId());
+            case RESULT_READY -> attempts.get(message.getResultReady().getAttemptId());
             case PROBE_REPLY -> attempts.get(message.getProbeReply().getProbeId());
             case REFUSED -> attempts.remove(message.getRefused().getAttemptId());
             case COMPLETED -> attempts.remove(message.getCompleted().getAttemptId());
@@ -133,6 +135,12 @@ final class WorkerSession<P> {
 
     void sendCancel(long attemptId) {
         sendMessage(GatewayMessage.newBuilder().setCancel(Cancel.newBuilder().setAttemptId(attemptId)));
+    }
+
+    void sendResultCredit(long attemptId, String model) {
+        sendMessage(GatewayMessage.newBuilder()
+                .setResultCredit(
+                        ResultCredit.newBuilder().setAttemptId(attemptId).setModel(model)));
     }
 
     /** Sends a probe through the model process of {@code replica}. {@code attemptId} is 0 if it asks about none. */

@@ -16,6 +16,7 @@ import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
+import com.dinvale.modelpool.api.proto.ResultReady;
 import com.dinvale.modelpool.api.proto.Started;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ public final class DispatchEndpoint<P> {
     private final Map<Refused.Cause, AtomicLong> refusalCounts = createCounters(Refused.Cause.class);
     private final Map<Completed.Status, AtomicLong> completionCounts = createCounters(Completed.Status.class);
     private final CpuPressure cpuPressure = new CpuPressure();
+    private final HeldResults heldResults = new HeldResults();
     private ReplicaTable table = ReplicaTable.getDefaultInstance();
     private boolean hasLeader;
     private long totalServiceNanos;
@@ -148,6 +150,9 @@ public final class DispatchEndpoint<P> {
         return policy.get().findApproval(dispatch.getModel(), dispatch.getDigest()) != null;
     }
 
+    /** A {@code Completed} that waits for its gateway's credit. */
+    private record HeldResult<P>(WorkerMessage.Builder message, P outputs, Scheduler.Timer expiryTimer) {}
+
     /** One gateway's link. */
     public final class Session {
         private final GatewayOutput<P> output;
@@ -164,14 +169,21 @@ public final class DispatchEndpoint<P> {
         public void onMessage(GatewayMessage message, @Nullable P payload) {
             switch (message.getBodyCase()) {
                 case DISPATCH -> {
-                    channelId = message.getChannelId();
+                    channelId = channelId == 0 ? message.getChannelId() : channelId;
                     onDispatch(message.getDispatch(), Objects.requireNonNull(payload, "payload"));
                 }
                 case CANCEL -> {
                     SessionAttempt attempt = findAttempt(
                             message.getChannelId(), message.getCancel().getAttemptId());
                     if (attempt != null) {
-                        slots.cancelAttempt(attempt.replica, attempt);
+                        attempt.cancelAttempt();
+                    }
+                }
+                case RESULT_CREDIT -> {
+                    SessionAttempt attempt = findAttempt(
+                            message.getChannelId(), message.getResultCredit().getAttemptId());
+                    if (attempt != null) {
+                        attempt.sendHeldResult(this);
                     }
                 }
                 case PROBE -> onProbe(message.getProbe(), message.getChannelId());
@@ -184,7 +196,7 @@ public final class DispatchEndpoint<P> {
         public void close() {
             closed = true;
             sessions.remove(this);
-            List.copyOf(attempts.values()).forEach(attempt -> slots.cancelAttempt(attempt.replica, attempt));
+            List.copyOf(attempts.values()).forEach(SessionAttempt::cancelAttempt);
         }
 
         private void onDispatch(Dispatch dispatch, P input) {
@@ -242,7 +254,7 @@ public final class DispatchEndpoint<P> {
                     .setPadding(probe.getPadding());
             SessionAttempt attempt =
                     probe.getAttemptId() == 0 ? null : findAttempt(messageChannelId, probe.getAttemptId());
-            if (attempt != null) {
+            if (attempt != null && attempt.held == null) {
                 reply.setProgress(Progress.newBuilder()
                         .setRunNanos(attempt.getRunNanos(scheduler.getNanos()))
                         .setCpuNanos(attempt.getProgressNanos())
@@ -283,6 +295,9 @@ public final class DispatchEndpoint<P> {
         private final class SessionAttempt extends Attempt<P> {
             final SlotReplica<P> replica;
 
+            @Nullable
+            HeldResult<P> held;
+
             SessionAttempt(Dispatch dispatch, SlotReplica<P> replica, P input) {
                 super(dispatch, input, payloads.getByteCount(input), scheduler.getNanos());
                 this.replica = replica;
@@ -290,7 +305,7 @@ public final class DispatchEndpoint<P> {
 
             @Override
             boolean isOutputBackedUp() {
-                return output.isBackedUp(replica.priority);
+                return output.isBackedUp(replica.priority) || heldResults.isAtLimit(dispatch.getModel());
             }
 
             @Override
@@ -350,7 +365,7 @@ public final class DispatchEndpoint<P> {
             }
 
             private void sendCompleted(Completed.Builder completed, @Nullable P result) {
-                boolean pending = attempts.remove(dispatch.getAttemptId(), this);
+                boolean pending = held == null && attempts.remove(dispatch.getAttemptId(), this);
                 if (!pending || !isApproved(dispatch)) {
                     if (result != null) {
                         payloads.release(result);
@@ -368,7 +383,7 @@ public final class DispatchEndpoint<P> {
                 getCounter(completionCounts, completed.getStatus()).incrementAndGet();
                 totalServiceNanos += serviceNanos / ended.attempts.size();
                 totalQueueNanos += queueNanos;
-                sendMessage(
+                sendOrHoldResult(
                         WorkerMessage.newBuilder()
                                 .setCompleted(completed
                                         .setAttemptId(dispatch.getAttemptId())
@@ -381,6 +396,58 @@ public final class DispatchEndpoint<P> {
                                         .setBacklog(slots.getEstimator().countBacklog(replica))
                                         .setFreeInNanos(slots.getEstimator().estimateWaitNanos(replica, true))),
                         result);
+            }
+
+            private void sendOrHoldResult(WorkerMessage.Builder message, @Nullable P result) {
+                int creditBytes = dispatch.getResultCreditBytes();
+                if (result == null || creditBytes == 0 || payloads.getByteCount(result) <= creditBytes) {
+                    sendMessage(message, result);
+                    return;
+                }
+                held = new HeldResult<>(
+                        message,
+                        result,
+                        scheduler.schedule(
+                                stopNanos - scheduler.getNanos(), () -> dropHeldResult(Refused.Cause.EXPIRED)));
+                attempts.put(dispatch.getAttemptId(), this);
+                heldResults.addBytes(dispatch.getModel(), payloads.getByteCount(result));
+                sendMessage(
+                        WorkerMessage.newBuilder()
+                                .setResultReady(ResultReady.newBuilder()
+                                        .setAttemptId(dispatch.getAttemptId())
+                                        .setResultBytes(payloads.getByteCount(result))),
+                        null);
+            }
+
+            void sendHeldResult(Session target) {
+                if (held != null && isApproved(dispatch)) {
+                    HeldResult<P> taken = takeHeldResult();
+                    target.sendMessage(taken.message(), taken.outputs());
+                } else if (held != null) {
+                    dropHeldResult(Refused.Cause.NOT_APPROVED);
+                }
+            }
+
+            void cancelAttempt() {
+                if (held == null) {
+                    slots.cancelAttempt(replica, this);
+                } else {
+                    dropHeldResult(Refused.Cause.CANCELLED);
+                }
+            }
+
+            private void dropHeldResult(Refused.Cause cause) {
+                payloads.release(takeHeldResult().outputs());
+                sendRefusal(dispatch, Refused.newBuilder().setCause(cause));
+            }
+
+            private HeldResult<P> takeHeldResult() {
+                HeldResult<P> taken = Objects.requireNonNull(held);
+                held = null;
+                taken.expiryTimer().cancel();
+                attempts.remove(dispatch.getAttemptId());
+                heldResults.addBytes(dispatch.getModel(), -payloads.getByteCount(taken.outputs()));
+                return taken;
             }
         }
     }

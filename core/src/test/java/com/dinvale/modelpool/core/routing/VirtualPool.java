@@ -160,6 +160,12 @@ final class VirtualPool {
         /** Of the inputs, unless the request crashes. */
         long checksum;
 
+        int resultBytes = 2048;
+
+        /** If positive and below {@link #resultBytes}, the result waits on its worker for a credit. */
+        int resultCreditBytes;
+
+        int announcementCount;
         CallTrace trace = CallTrace.NONE;
 
         Request(String model, String version, long timeoutNanos) {
@@ -205,6 +211,16 @@ final class VirtualPool {
         public void onAdmitted(CallHandle<Request> admitted) {
             call = admitted;
             admitted.submitInputs(this);
+        }
+
+        @Override
+        public int getResultCreditBytes() {
+            return resultCreditBytes;
+        }
+
+        @Override
+        public void onResultReady(int resultBytes) {
+            announcementCount++;
         }
 
         @Override
@@ -450,7 +466,7 @@ final class VirtualPool {
 
         @Override
         public int getByteCount(Request payload) {
-            return 2048;
+            return payload.executionCount == 0 ? 2048 : payload.resultBytes;
         }
 
         @Override

@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.ResultCredit;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.dinvale.modelpool.core.routing.WorkerChannel;
@@ -23,7 +24,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -34,10 +34,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The links to one worker. Small attempts use the main link, on the routing loop. An attempt with a large input or
- * result uses the payload link of its model's priority, whose bytes an I/O loop encrypts and copies. Probes use the
- * main link, where no large payload delays them. A {@code Cancel} does too, and is repeated behind its {@code Dispatch}, which it
- * may have overtaken. Confined to the routing loop.
+ * The links to one worker. Small attempts use the main link, on the routing loop. A large input, or the credit for a
+ * large result, uses the payload link of its model's priority, whose bytes an I/O loop encrypts and copies. The result
+ * returns on that link. Probes use the main link, where no large payload delays them. A {@code Cancel} does too, and is
+ * repeated behind its {@code Dispatch}, which it may have overtaken. Confined to the routing loop.
  * journal/node-links.md has the measurements.
  */
 final class DispatchChannel implements WorkerChannel<ByteBuf> {
@@ -50,12 +50,8 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
     static final LinkProtocol<GatewayMessage, WorkerMessage> PROTOCOL = LinkProtocol.createDispatch();
     private static final Logger LOG = LoggerFactory.getLogger(DispatchChannel.class);
 
-    /**
-     * What the channels of one gateway share.
-     *
-     * @param largeResultModels the models that have returned a result above {@link #MAX_INLINE_BYTES}
-     */
-    record Context(Transport transport, Supplier<PolicySnapshot> policy, Set<String> largeResultModels) {}
+    /** What the channels of one gateway share. */
+    record Context(Transport transport, Supplier<PolicySnapshot> policy) {}
 
     private final Context context;
     private final Address address;
@@ -63,8 +59,12 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
     private final BiConsumer<WorkerMessage, ByteBuf> receiver;
     private final LongConsumer lossListener;
     private final long channelId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    private final LongObjectMap<String> modelsByInlineAttempt = new LongObjectHashMap<>();
+
+    /** The attempts that use a payload link. */
+    private final LongObjectMap<PayloadAttempt> payloadAttempts = new LongObjectHashMap<>();
+
     private final Map<Priority, PayloadLink> payloadLinks = new EnumMap<>(Priority.class);
+    private boolean mainLinkIdentified;
     private boolean workerReadsParameters;
     private boolean parameterLossLogged;
 
@@ -84,33 +84,39 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
 
     @Override
     public void send(GatewayMessage message) {
-        PayloadLink link = findPayloadLink(
+        if (message.hasResultCredit()) {
+            ResultCredit credit = message.getResultCredit();
+            sendOnPayloadLink(credit.getAttemptId(), credit.getModel(), message, Unpooled.EMPTY_BUFFER);
+            return;
+        }
+        PayloadAttempt attempt = payloadAttempts.get(
                 message.hasCancel()
                         ? message.getCancel().getAttemptId()
                         : message.getProbe().getAttemptId());
-        mainLink.send(link == null ? message : addChannelId(message));
-        if (link != null && message.hasCancel()) {
-            link.cancelAttempt(message);
+        mainLink.send(attempt == null ? message : addChannelId(message));
+        if (attempt != null && message.hasCancel()) {
+            attempt.link().cancelAttempt(attempt.firstMessage(), addChannelId(message));
         }
+    }
+
+    private void sendOnPayloadLink(long attemptId, String model, GatewayMessage message, ByteBuf payload) {
+        GatewayMessage identified = addChannelId(message);
+        PayloadAttempt attempt = payloadAttempts.get(attemptId);
+        if (attempt == null) {
+            attempt = new PayloadAttempt(getPayloadLink(findPriority(model)), identified);
+            payloadAttempts.put(attemptId, attempt);
+        }
+        attempt.link().sendMessage(identified, payload);
     }
 
     private GatewayMessage addChannelId(GatewayMessage message) {
         return message.toBuilder().setChannelId(channelId).build();
     }
 
-    private @Nullable PayloadLink findPayloadLink(long attemptId) {
-        for (PayloadLink link : payloadLinks.values()) {
-            if (link.attempts.containsKey(attemptId)) {
-                return link;
-            }
-        }
-        return null;
-    }
-
     @Override
     public long getTransferredBytes(long attemptId) {
-        PayloadLink payloadLink = findPayloadLink(attemptId);
-        Link<GatewayMessage> link = payloadLink == null ? mainLink : payloadLink.link;
+        PayloadAttempt attempt = payloadAttempts.isEmpty() ? null : payloadAttempts.get(attemptId);
+        Link<GatewayMessage> link = attempt == null ? mainLink : attempt.link().link;
         return link == null ? 0 : link.getFragmentBytes();
     }
 
@@ -136,25 +142,19 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
     }
 
     private void sendDispatch(GatewayMessage message, ByteBuf payload) {
-        Dispatch dispatch = message.getDispatch();
-        if (payload.readableBytes() <= MAX_INLINE_BYTES
-                && !context.largeResultModels().contains(dispatch.getModel())) {
-            modelsByInlineAttempt.put(dispatch.getAttemptId(), dispatch.getModel());
-            mainLink.send(
-                    dispatch.getWaitingCount() > 0 ? addChannelId(message) : message, payload.retainedDuplicate());
+        if (payload.readableBytes() <= MAX_INLINE_BYTES) {
+            mainLink.send(mainLinkIdentified ? message : addChannelId(message), payload.retain());
+            mainLinkIdentified = true;
         } else {
-            PayloadLink link = getPayloadLink(findPriority(dispatch.getModel()));
-            GatewayMessage identified = addChannelId(message);
-            link.attempts.put(dispatch.getAttemptId(), identified);
-            link.sendMessage(identified, payload.retainedDuplicate());
+            Dispatch dispatch = message.getDispatch();
+            sendOnPayloadLink(dispatch.getAttemptId(), dispatch.getModel(), message, payload.retainedDuplicate());
         }
     }
 
     /** Must see each message of the main link before the router does. */
-    void inspectMessage(WorkerMessage message, ByteBuf payload) {
-        String model = modelsByInlineAttempt.remove(findEndedAttempt(message));
-        if (model != null && payload.readableBytes() > MAX_INLINE_BYTES) {
-            context.largeResultModels().add(model);
+    void inspectMessage(WorkerMessage message) {
+        if (!payloadAttempts.isEmpty()) {
+            payloadAttempts.remove(findEndedAttempt(message));
         }
         if (message.hasReplicaTable()) {
             workerReadsParameters = message.getReplicaTable().getReadsParameters();
@@ -201,11 +201,12 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
         payloadLinks.clear();
     }
 
+    private record PayloadAttempt(PayloadLink link, GatewayMessage firstMessage) {}
+
     private record QueuedMessage(GatewayMessage message, ByteBuf payload) {}
 
     private final class PayloadLink implements LinkListener<WorkerMessage, GatewayMessage> {
         private final Priority priority;
-        private final LongObjectMap<GatewayMessage> attempts = new LongObjectHashMap<>();
         /** The messages that wait for the link to open. */
         private final List<QueuedMessage> queuedMessages = new ArrayList<>();
 
@@ -228,9 +229,8 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
          * An input that still waits for the link is freed, because the gateway's buffer budget no longer counts it. Its
          * dispatch goes without it, long expired, so that the worker sends the refusal that ends the attempt.
          */
-        void cancelAttempt(GatewayMessage cancel) {
-            GatewayMessage dispatch = attempts.get(cancel.getCancel().getAttemptId());
-            if (link != null) {
+        void cancelAttempt(GatewayMessage dispatch, GatewayMessage cancel) {
+            if (link != null && dispatch.hasDispatch()) {
                 GatewayMessage.Builder expired = dispatch.toBuilder();
                 expired.getDispatchBuilder()
                         .setDeadlineNanos(dispatch.getDispatch().getDeadlineNanos() - EXPIRY_NANOS);
@@ -262,7 +262,7 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
         public void onMessage(WorkerMessage message, ByteBuf payload) {
             // Tables count only on the main link, where they cannot overtake each other.
             if (!message.hasReplicaTable()) {
-                attempts.remove(findEndedAttempt(message));
+                payloadAttempts.remove(findEndedAttempt(message));
                 receiver.accept(message, payload);
             }
         }
@@ -270,7 +270,13 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
         /** Only this link's attempts are lost. The next one dials it again. */
         @Override
         public void onClosed(String cause) {
-            List<Long> lostIds = closed ? List.of() : List.copyOf(attempts.keySet());
+            List<Long> lostIds = closed
+                    ? List.of()
+                    : payloadAttempts.entrySet().stream()
+                            .filter(entry -> entry.getValue().link().equals(this))
+                            .map(Map.Entry::getKey)
+                            .toList();
+            lostIds.forEach(payloadAttempts::remove);
             close();
             payloadLinks.remove(priority, this);
             if (!lostIds.isEmpty()) {

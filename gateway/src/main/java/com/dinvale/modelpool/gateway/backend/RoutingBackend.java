@@ -21,14 +21,17 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
 
     private final Scheduler.Timer reachabilityTimer;
     private final Router<ByteBuf> router;
+    private final EventClock clock;
     private final WorkerLinks links;
     private boolean warmedUp;
     private boolean stopping;
 
     /** {@code leader} gets the reports of unreachable workers. The owner of {@code router} closes it. */
-    public RoutingBackend(Transport transport, Router<ByteBuf> router, Consumer<DemandReport> leader) {
+    public RoutingBackend(
+            Transport transport, EventClock clock, Router<ByteBuf> router, Consumer<DemandReport> leader) {
         this.router = router;
-        links = new WorkerLinks(transport, router);
+        this.clock = clock;
+        links = new WorkerLinks(transport, clock, router);
         reachabilityTimer = transport.getLoop().scheduleRepeating(REACHABILITY_PERIOD_NANOS, () -> {
             List<String> workerIds = links.listUnreachableWorkers();
             if (!workerIds.isEmpty()) {
@@ -67,7 +70,12 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
 
     @Override
     public @Nullable CallHandle<ByteBuf> startCall(InferenceCall<ByteBuf> call) {
-        return router.startCall(call);
+        clock.startEvent();
+        try {
+            return router.startCall(call);
+        } finally {
+            clock.endEvent();
+        }
     }
 
     @Override

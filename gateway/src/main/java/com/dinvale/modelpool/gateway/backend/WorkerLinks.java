@@ -15,7 +15,6 @@ import com.dinvale.modelpool.transport.link.PersistentLink;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +36,7 @@ final class WorkerLinks implements AutoCloseable {
 
     private final Transport transport;
     private final Scheduler scheduler;
+    private final EventClock clock;
     private final Router<ByteBuf> router;
     private final DispatchChannel.Context channelContext;
     private final Map<String, WorkerLink> linksById = new HashMap<>();
@@ -47,10 +47,11 @@ final class WorkerLinks implements AutoCloseable {
     /** The last time at which a worker answered while more than half of them did not. */
     private long reconnectNanos;
 
-    WorkerLinks(Transport transport, Router<ByteBuf> router) {
+    WorkerLinks(Transport transport, EventClock clock, Router<ByteBuf> router) {
+        this.clock = clock;
         this.transport = transport;
         this.router = router;
-        channelContext = new DispatchChannel.Context(transport, router::getPolicy, new HashSet<>());
+        channelContext = new DispatchChannel.Context(transport, router::getPolicy);
         scheduler = transport.getLoop();
         progressNanos = scheduler.getNanos();
         reconnectNanos = progressNanos;
@@ -180,7 +181,7 @@ final class WorkerLinks implements AutoCloseable {
                 answeringCount++;
             }
             if (channel != null) {
-                channel.inspectMessage(message, payload);
+                channel.inspectMessage(message);
             }
             forwardMessage(message, payload);
         }
@@ -201,7 +202,12 @@ final class WorkerLinks implements AutoCloseable {
 
         private void forwardMessage(WorkerMessage message, ByteBuf payload) {
             if (connection != null) {
-                connection.onMessage(message, payload);
+                clock.startEvent();
+                try {
+                    connection.onMessage(message, payload);
+                } finally {
+                    clock.endEvent();
+                }
             }
         }
 

@@ -24,6 +24,7 @@ import com.dinvale.modelpool.core.quota.QuotaManager;
 import com.dinvale.modelpool.core.recovery.EpochPromises;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
 import com.dinvale.modelpool.gateway.backend.ByteBufPayloads;
+import com.dinvale.modelpool.gateway.backend.EventClock;
 import com.dinvale.modelpool.gateway.backend.RoutingBackend;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Transport;
@@ -94,19 +95,20 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                         .setHttpAddress(settings.getAdvertisedAddress(settings.httpPort())
                                 .toString()))
                 .build();
+        EventClock clock = new EventClock(transport.getLoop());
         core = new GatewayCore<>(
                 options,
                 linkAddress,
                 hello.getGateway().getSocketId(),
                 hello.getIncarnation(),
                 store.getInitialPolicy(),
-                transport.getLoop(),
-                BootTimeScheduler.wrapScheduler(transport.getLoop()),
+                clock.getScheduler(),
+                clock.wrapScheduler(BootTimeScheduler.wrapScheduler(transport.getLoop())),
                 new SplittableRandom(),
                 new CoreHost());
         coordinator = core.getCoordinator();
         slowDetector = core.getSlowDetector();
-        backend = new RoutingBackend(transport, core.getRouter(), this::reportDemand);
+        backend = new RoutingBackend(transport, clock, core.getRouter(), this::reportDemand);
         coordinator.awaitLeader();
         leaderLink = new LeaderLink(transport, controllers, new LeaderListener());
     }

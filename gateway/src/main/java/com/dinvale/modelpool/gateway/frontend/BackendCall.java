@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.CallTrace;
 import com.dinvale.modelpool.core.routing.InferenceCall;
+import com.dinvale.modelpool.gateway.frontend.FrontendState.ModelAccount;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
@@ -16,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One admission of a {@link FrontendCall}, and the only part of it that runs on the routing loop. It passes events
- * between that loop and the connection's, directly if they are the same.
+ * between that loop and the connection's, directly if they are the same. All events pass through the loop
+ * on which the call began, so they keep their order when the connection moves.
  */
-final class BackendCall implements InferenceCall<ByteBuf> {
+final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
     private final FrontendCall call;
     private final ClientConnection connection;
+    private final ConnectionLoop origin;
     private final FrontendState state;
     private final String modelName;
     private final String modelVersion;
@@ -31,15 +34,23 @@ final class BackendCall implements InferenceCall<ByteBuf> {
 
     private final boolean duplicate;
     private final boolean needsSignature;
-    private volatile long timeoutNanos;
+    private final ModelAccount account;
+    private final boolean early;
+
+    /** The routing loop may see a lower value before {@link #submitInputs} passes it on. */
+    private long timeoutNanos;
+
+    private int resultCreditBytes;
+
+    /** The inputs that come with {@link #start}, until admission. */
+    private @Nullable ByteBuf attachedInputs;
 
     // Confined to the routing loop.
     private @Nullable CallHandle<ByteBuf> handle;
-    private @Nullable ModelPolicy model;
-    private @Nullable UploadPermits permits;
-    private boolean holdsPermit;
+    private @Nullable ModelPolicy permitModel;
     private boolean admitted;
 
+    /** If admission is {@code early}, the body is not complete. */
     BackendCall(
             FrontendCall call,
             ClientConnection connection,
@@ -47,7 +58,11 @@ final class BackendCall implements InferenceCall<ByteBuf> {
             RequestHeaders headers,
             long arrivalNanos,
             long checkedRevision,
-            boolean repeated) {
+            ModelAccount account,
+            boolean early) {
+        this.account = account;
+        this.early = early;
+        origin = connection.getLoop();
         this.call = call;
         this.checkedRevision = checkedRevision;
         this.connection = connection;
@@ -56,21 +71,87 @@ final class BackendCall implements InferenceCall<ByteBuf> {
         modelName = codec.getModelName();
         modelVersion = codec.getModelVersion();
         clientKey = headers.clientKey();
-        duplicate = headers.duplicate() || repeated;
+        duplicate = headers.duplicate();
         needsSignature = codec.needsSignature();
         timeoutNanos = call.getTimeoutNanos();
     }
 
-    /** Starts admission; if it is {@code early}, the body is not complete. */
-    void start(boolean early) {
-        if (state.routingLoop.isCurrentThread()) {
-            requestAdmission(early);
+    /** Starts admission. */
+    void start() {
+        runOnRoutingLoop(this);
+    }
+
+    /** Like {@link #start} and then {@link #submitInputs}, without a round trip between the loops. */
+    void startWithInputs(ByteBuf inputs, int creditBytes) {
+        attachedInputs = inputs;
+        resultCreditBytes = creditBytes;
+        start();
+    }
+
+    private void runOnRoutingLoop(Runnable task) {
+        if (!origin.isCurrentThread()) {
+            origin.loop.execute(() -> runOnRoutingLoop(task));
+        } else if (origin.routing) {
+            task.run();
         } else {
-            state.routingLoop.loop.execute(() -> requestAdmission(early));
+            origin.toRoutingLoop.execute(task);
         }
     }
 
-    private void requestAdmission(boolean early) {
+    private void runOnConnection(Runnable task) {
+        if (origin.routing) {
+            connection.runInOrder(task);
+        } else {
+            origin.fromRoutingLoop.execute(new ConnectionTask(connection, task));
+        }
+    }
+
+    // The events of every call are records, because the gateway's JVM options make each capturing lambda a call into
+    // the JVM.
+    private record ConnectionTask(ClientConnection connection, Runnable task) implements Runnable {
+        @Override
+        public void run() {
+            connection.runInOrder(task);
+        }
+    }
+
+    private record Admission(BackendCall source, @Nullable ModelSignature signature) implements Runnable {
+        @Override
+        public void run() {
+            source.call.onAdmitted(source, signature);
+        }
+    }
+
+    private record Inputs(BackendCall target, ByteBuf inputs) implements Runnable {
+        @Override
+        public void run() {
+            target.releasePermit(false);
+            if (target.handle != null) {
+                target.handle.submitInputs(inputs);
+            } else {
+                inputs.release();
+            }
+        }
+    }
+
+    private record Result(FrontendCall call, String digest, ByteBuf outputs, CallTrace trace) implements Runnable {
+        @Override
+        public void run() {
+            call.onResult(digest, outputs, trace);
+        }
+    }
+
+    private record Refusal(
+            BackendCall source, Failure failure, @Nullable CallTrace trace) implements Runnable {
+        @Override
+        public void run() {
+            source.call.onFailure(source, failure, trace);
+        }
+    }
+
+    /** Requests admission. */
+    @Override
+    public void run() {
         if (state.isStarting()) {
             onFailure(
                     state.createFailure(Reason.POLICY_STALE, modelName, "this gateway is not ready yet; try another"),
@@ -89,24 +170,23 @@ final class BackendCall implements InferenceCall<ByteBuf> {
                     CallTrace.NONE);
             return;
         }
-        model = policy.findModel(modelName);
+        ModelPolicy model = early ? policy.findModel(modelName) : null;
         if (model != null) {
-            permits = state.getAccount(model).uploadPermits;
-            holdsPermit = early && permits.tryAcquire(model, getGatewayCount(), connection.getNanos());
-            if (early && !holdsPermit) {
-                refuseOrDefer(permits.findRecentRefusal(connection.getNanos()));
+            if (!account.uploadPermits.tryAcquire(model, getGatewayCount(), connection.getNanos())) {
+                refuseOrDefer(account.uploadPermits.findRecentRefusal(connection.getNanos()));
                 return;
             }
+            permitModel = model;
         }
         handle = state.backend.startCall(this);
     }
 
     private void refuseOrDefer(@Nullable Failure recentRefusal) {
         if (recentRefusal == null) {
-            connection.execute(() -> call.onDeferred(this));
+            origin.fromRoutingLoop.execute(() -> connection.runInOrder(() -> call.onDeferred(this)));
         } else {
             state.backend.recordRefusal(modelName, recentRefusal.reason());
-            deliverFailure(recentRefusal, CallTrace.NONE);
+            runOnConnection(new Refusal(this, recentRefusal, null));
         }
     }
 
@@ -119,80 +199,88 @@ final class BackendCall implements InferenceCall<ByteBuf> {
         timeoutNanos = Math.min(getTimeoutNanos(), limitNanos);
     }
 
-    /** Takes ownership of {@code inputs}. */
-    void submitInputs(ByteBuf inputs) {
-        if (state.routingLoop.isCurrentThread()) {
-            releasePermit(false);
-            Objects.requireNonNull(handle).submitInputs(inputs);
-        } else {
-            state.routingLoop.loop.execute(() -> submitInputs(inputs));
-        }
+    /** Takes ownership of {@code inputs}. A result above {@code creditBytes} waits for {@link #grantResultCredit}. */
+    void submitInputs(ByteBuf inputs, int creditBytes) {
+        resultCreditBytes = creditBytes;
+        runOnRoutingLoop(new Inputs(this, inputs));
+    }
+
+    void grantResultCredit(int resultBytes) {
+        runOnRoutingLoop(() -> Objects.requireNonNull(handle).grantResultCredit(resultBytes));
+    }
+
+    void releaseInputs() {
+        runOnRoutingLoop(() -> Objects.requireNonNull(handle).releaseInputs());
     }
 
     /** Ends the call with {@code failure}, which the front end has decided; if that is null, the caller has gone. */
     void end(@Nullable Failure failure) {
-        if (!state.routingLoop.isCurrentThread()) {
-            state.routingLoop.loop.execute(() -> end(failure));
-            return;
-        }
-        releasePermit(failure == null || failure.reason().getOutcome() != Outcome.INVALID);
-        if (handle != null && failure != null) {
-            handle.rejectInputs(failure);
-        } else if (handle != null) {
-            handle.cancel();
+        runOnRoutingLoop(() -> {
+            releaseAttachedInputs();
+            releasePermit(failure == null || failure.reason().getOutcome() != Outcome.INVALID);
+            if (handle != null && failure != null) {
+                handle.rejectInputs(failure);
+            } else if (handle != null) {
+                handle.cancel();
+            }
+        });
+    }
+
+    private void releaseAttachedInputs() {
+        if (attachedInputs != null) {
+            attachedInputs.release();
+            attachedInputs = null;
         }
     }
 
     private void releasePermit(boolean bodyMissing) {
-        if (holdsPermit && permits != null && model != null) {
-            holdsPermit = false;
-            if (bodyMissing && admitted) {
-                permits.withhold(model, getGatewayCount(), connection.getNanos());
-            } else {
-                permits.release();
-            }
+        if (permitModel != null && bodyMissing && admitted) {
+            account.uploadPermits.withhold(permitModel, getGatewayCount(), connection.getNanos());
+        } else if (permitModel != null) {
+            account.uploadPermits.release();
         }
+        permitModel = null;
     }
 
     @Override
     public void onAdmitted(CallHandle<ByteBuf> admittedHandle) {
         handle = admittedHandle;
         admitted = true;
-        ModelSignature signature =
-                needsSignature ? state.backend.findSignature(modelName, Metadata.toDigest(modelVersion)) : null;
-        if (connection.isAccessible()) {
-            call.onAdmitted(this, signature);
+        ByteBuf inputs = attachedInputs;
+        attachedInputs = null;
+        if (inputs != null) {
+            admittedHandle.submitInputs(inputs);
         } else {
-            connection.execute(() -> call.onAdmitted(this, signature));
+            runOnConnection(new Admission(
+                    this,
+                    needsSignature ? state.backend.findSignature(modelName, Metadata.toDigest(modelVersion)) : null));
         }
+    }
+
+    @Override
+    public void onResultReady(int resultBytes) {
+        runOnConnection(() -> call.onResultReady(this, resultBytes));
     }
 
     @Override
     public void onResult(String digest, ByteBuf outputs, CallTrace trace) {
-        ByteBuf retained = outputs.retainedSlice();
-        if (connection.isAccessible()) {
-            call.onResult(digest, retained, trace);
-        } else {
-            connection.execute(() -> call.onResult(digest, retained, trace));
-        }
+        runOnConnection(new Result(call, digest, outputs.slice().retain(), trace));
     }
 
     @Override
     public void onFailure(Failure failure, CallTrace trace) {
+        releaseAttachedInputs();
         releasePermit(true);
         // A duplicate gets only spare tokens, so its refusal says nothing about first attempts.
-        if (permits != null && !duplicate && failure.reason() == Reason.QUOTA_EXCEEDED) {
-            permits.recordQuotaRefusal(failure, connection.getNanos());
+        if (!duplicate && failure.reason() == Reason.QUOTA_EXCEEDED) {
+            account.uploadPermits.recordQuotaRefusal(failure, connection.getNanos());
         }
-        deliverFailure(failure, trace);
+        runOnConnection(new Refusal(this, failure, admitted ? trace : null));
     }
 
-    private void deliverFailure(Failure failure, CallTrace trace) {
-        if (connection.isAccessible()) {
-            call.onFailure(this, failure, trace);
-        } else {
-            connection.execute(() -> call.onFailure(this, failure, trace));
-        }
+    @Override
+    public int getResultCreditBytes() {
+        return resultCreditBytes;
     }
 
     @Override

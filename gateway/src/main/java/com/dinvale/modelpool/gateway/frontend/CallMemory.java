@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,17 +21,23 @@ final class CallMemory {
     /** Approximates the objects of a call. */
     static final int CALL_OVERHEAD_BYTES = 1024;
 
+    /** Small reservations are multiples of this, so that most calls need only one. */
+    private static final int SMALL_UNIT_BYTES = 2048;
+
+    /** How many times its size a result may take as JSON or as typed gRPC contents, in which a byte can become ten. */
+    private static final int MAX_CONVERSION_FACTOR = 10;
+
     private final ClientConnection connection;
     private final FrontendState state;
     private final RequestCodec codec;
     private final int overheadBytes;
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
-    private @Nullable ByteBuf keptInputs;
-    private long keptInputBytes;
-    private @Nullable DiscardedResult discardedResult;
-    /** What the last repeat has reserved for its result. */
-    private long presetResultBytes;
 
+    /** For a result that its worker has announced. */
+    private BufferBudget.@Nullable Claim claim;
+
+    private int claimedResultBytes;
+    private boolean claimGranted;
     private ByteBufAllocator allocator;
     private ModelAccount account;
     private boolean critical;
@@ -135,117 +142,112 @@ final class CallMemory {
     /** Sets the reservation to {@code byteCount} and the call's objects and texts; if that does not fit, keeps it and returns false. */
     boolean tryReserve(long byteCount) {
         long requiredBytes = byteCount + overheadBytes + codec.getRetainedBytes();
+        boolean large = requiredBytes > BufferBudget.MAX_SMALL_CALL_BYTES;
         // A reservation that shrinks a little within its pool stays, because a new one may not fit.
-        if (requiredBytes <= reservedBytes
-                && reservedBytes - requiredBytes <= BufferBudget.MAX_SMALL_CALL_BYTES
-                && (requiredBytes > BufferBudget.MAX_SMALL_CALL_BYTES)
-                        == (reservedBytes > BufferBudget.MAX_SMALL_CALL_BYTES)) {
-            bufferBytes = byteCount;
-            return true;
+        if (requiredBytes > reservedBytes
+                || reservedBytes - requiredBytes > BufferBudget.MAX_SMALL_CALL_BYTES
+                || large != hasLargeReservation()) {
+            long nextBytes = large ? requiredBytes : (requiredBytes + SMALL_UNIT_BYTES - 1) & -SMALL_UNIT_BYTES;
+            if (!state.budget.tryReplace(account.usage, connection.usage, reservedBytes, nextBytes, critical)) {
+                return false;
+            }
+            reservedBytes = nextBytes;
         }
-        boolean fits = state.budget.tryReplace(account.usage, connection.usage, reservedBytes, requiredBytes, critical);
-        if (fits) {
-            reservedBytes = requiredBytes;
-            bufferBytes = byteCount;
-        }
-        return fits;
+        bufferBytes = byteCount;
+        return true;
     }
 
-    boolean hasRoom(long byteCount) {
-        return state.budget.canReplace(
-                account.usage,
-                connection.usage,
-                reservedBytes,
-                byteCount + overheadBytes + codec.getRetainedBytes(),
-                critical);
+    private boolean hasLargeReservation() {
+        return reservedBytes > BufferBudget.MAX_SMALL_CALL_BYTES;
+    }
+
+    private int getConversionFactor() {
+        return codec.convertsOutputs() ? MAX_CONVERSION_FACTOR : 1;
+    }
+
+    /** Returns the size up to which a result needs no claim, because it is small or fits in place of the inputs. */
+    int getResultCreditBytes() {
+        return (int) Math.max(Limits.INLINE_BYTES, bufferBytes / getConversionFactor());
     }
 
     /**
-     * Reserves {@code resultBytes}. If they do not fit, returns false, and if the call may then wait for another execution,
-     * {@link #hasDiscardedResult} holds and the buffer is the inputs again.
+     * Claims a buffer for a result of {@code resultBytes} and its encoding. {@code onGranted} gets the size that may be
+     * sent, now or later, on the connection's loop. Returns false if the call has to wait.
      */
-    boolean tryReserveResult(long resultBytes) {
-        // An earlier execution may have shown the size after encoding.
-        long expectedBytes = Math.max(resultBytes, discardedResult == null ? 0 : discardedResult.getResultBytes());
-        releaseDiscardedResult();
-        boolean large = resultBytes > Limits.INLINE_BYTES;
-        if (!large || (keptInputBytes > DiscardedResult.MAX_INPUT_BYTES && !codec.requestsTextOutputs())) {
-            releaseKeptInputs();
+    boolean claimResult(int resultBytes, IntConsumer onGranted) {
+        if (claim == null || resultBytes > claimedResultBytes) {
+            releaseClaim();
+            claimedResultBytes = resultBytes;
+            claim = state.budget
+            .new Claim(
+                    account.usage,
+                    connection.usage,
+                    Math.min((long) resultBytes * getConversionFactor() + CALL_OVERHEAD_BYTES, Limits.MAX_REPLY_BYTES),
+                    critical,
+                    () -> connection.execute(() -> grantClaim(resultBytes, onGranted)));
+            if (claim.request()) {
+                grantClaim(resultBytes, onGranted);
+            }
         }
-        if (tryReserve(Math.max(resultBytes + keptInputBytes, presetResultBytes))) {
+        return !isAwaitingClaim();
+    }
+
+    private void grantClaim(int resultBytes, IntConsumer onGranted) {
+        if (claim != null && resultBytes == claimedResultBytes) {
+            claimGranted = true;
+            onGranted.accept(resultBytes);
+        }
+    }
+
+    boolean isAwaitingClaim() {
+        return claim != null && !claimGranted;
+    }
+
+    /** Gives up the reservation of large inputs, which could keep the claims of their own calls waiting. Returns false for small ones. */
+    boolean tryReleaseInputs() {
+        boolean large = hasLargeReservation();
+        if (large && !tryReserve(0)) {
+            releaseReservation();
+            bufferBytes = 0;
+        }
+        return large;
+    }
+
+    /** Replaces the inputs' reservation with one for a result, before or after its encoding. Returns false if it does not fit. */
+    boolean tryReserveResult(int byteCount, boolean encoded) {
+        if (claim != null && claimGranted) {
+            tryReleaseInputs();
+            if (encoded) {
+                claim.shrink(byteCount);
+            }
             return true;
         }
-        if (tryReserve(resultBytes)) {
-            releaseKeptInputs();
+        releaseClaim();
+        if (hasLargeReservation() && byteCount <= bufferBytes + Limits.INLINE_BYTES) {
+            // The result came under its credit, so it may use the inputs' reservation.
+            if (encoded) {
+                tryReserve(byteCount);
+            }
             return true;
         }
-        if (keptInputs != null) {
-            takeBuffer().release();
-            buffer = keptInputs.retain();
-            // If this fails, the earlier reservation stays, which is not smaller.
-            tryReserve(keptInputBytes);
-            discardedResult = DiscardedResult.tryCreate(account.discardedResults, keptInputBytes, expectedBytes);
-            releaseKeptInputs();
-        }
-        return false;
+        return tryReserve(byteCount);
     }
 
-    boolean hasDiscardedResult() {
-        return discardedResult != null;
-    }
-
-    /** Returns whether the discarded result would now fit. The {@code last} repeat also reserves it, with its envelope. */
-    boolean tryStartRepeat(boolean last) {
-        if (discardedResult == null || !discardedResult.tryStartRepeat(this)) {
-            return false;
-        }
-        if (last && tryReserve(Math.max(bufferBytes, discardedResult.getResultBytes() + Limits.INLINE_BYTES))) {
-            presetResultBytes = bufferBytes;
-        }
-        return !last || presetResultBytes > 0;
-    }
-
-    /** The repeat was not admitted, so only the inputs stay reserved until the next {@link #tryStartRepeat}. */
-    void postponeRepeat() {
-        if (discardedResult != null && presetResultBytes > 0) {
-            presetResultBytes = 0;
-            tryReserve(discardedResult.getInputBytes());
+    private void releaseClaim() {
+        if (claim != null) {
+            claim.release();
+            claim = null;
+            claimGranted = false;
         }
     }
 
-    private void releaseDiscardedResult() {
-        if (discardedResult != null) {
-            discardedResult.release();
-            discardedResult = null;
-        }
-    }
-
-    /** The reply is final, so the inputs and their part of the reservation are released. */
-    void commitResult() {
-        if (keptInputs != null) {
-            tryReserve(bufferBytes - keptInputBytes);
-            releaseKeptInputs();
-        }
+    ModelAccount getAccount() {
+        return account;
     }
 
     /** Shortens the timeouts of the model's slow clients. */
     void recordExhaustion() {
         account.exhaustedNanos = connection.getNanos();
-    }
-
-    /** Like {@link #takeBuffer}, but keeps a reference for another execution. */
-    ByteBuf lendInputs() {
-        keptInputs = takeBuffer();
-        keptInputBytes = bufferBytes;
-        return keptInputs.retainedSlice();
-    }
-
-    private void releaseKeptInputs() {
-        keptInputBytes = 0;
-        if (keptInputs != null) {
-            keptInputs.release();
-            keptInputs = null;
-        }
     }
 
     /** Whether the buffers of the call's model were exhausted after {@code startNanos}. */
@@ -263,14 +265,13 @@ final class CallMemory {
 
     /** Releases the buffer and the reservation, now or when the submitted step has ended. No completion runs afterwards. */
     void release() {
-        releaseDiscardedResult();
-        releaseKeptInputs();
         if (stepSubmitted) {
             released = true;
         } else {
             takeBuffer().release();
             codec.release();
             releaseReservation();
+            releaseClaim();
         }
     }
 }

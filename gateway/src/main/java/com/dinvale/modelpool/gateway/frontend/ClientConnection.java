@@ -37,6 +37,9 @@ final class ClientConnection implements Executor {
     /** Belongs to the {@link ReadScheduler}. */
     int turnReadCount;
 
+    /** Whether the last call that had a reply was refused, so that the next one's inputs had better not be decoded in advance. */
+    boolean overloaded;
+
     private final ServerConnection protocol;
     private final boolean multiplexed;
     private final TrafficClassifier classifier;
@@ -103,9 +106,21 @@ final class ClientConnection implements Executor {
         scheduleMailbox();
     }
 
-    /** Whether the calling thread may use the connection directly, and would overtake no task by doing so. */
-    boolean isAccessible() {
-        return !moving && loop.isCurrentThread() && mailbox.isEmpty();
+    /** Like {@link #execute}, but runs {@code task} at once if this is the connection's thread and no task waits. */
+    void runInOrder(Runnable task) {
+        if (!moving && loop.isCurrentThread() && mailbox.isEmpty()) {
+            runTask(task);
+        } else {
+            execute(task);
+        }
+    }
+
+    private void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            channel.pipeline().fireExceptionCaught(e);
+        }
     }
 
     private void scheduleMailbox() {
@@ -122,11 +137,7 @@ final class ClientConnection implements Executor {
                 scheduleMailbox();
                 return;
             }
-            try {
-                mailbox.remove().run();
-            } catch (RuntimeException e) {
-                channel.pipeline().fireExceptionCaught(e);
-            }
+            runTask(mailbox.remove());
         }
     }
 

@@ -38,9 +38,7 @@ import org.slf4j.LoggerFactory;
 abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(FrontendCall.class);
     private static final int MAX_MESSAGE_LENGTH = 1024;
-    private static final int MAX_REPEATS = 3;
-    private static final long MAX_TOKEN_POLL_NANOS = MILLISECONDS.toNanos(250);
-    private static final long BUFFER_POLL_NANOS = MILLISECONDS.toNanos(10);
+
     /** A client's timer starts earlier than the gateway's, so a cancellation this close to the deadline is a missed one. */
     private static final long MAX_TIMER_SKEW_NANOS = MILLISECONDS.toNanos(10);
 
@@ -49,8 +47,6 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         READING_HEAD,
         AWAITING_ADMISSION,
         PROCESSING,
-        /** The result found no buffer and was discarded. The request runs again once there is room. */
-        AWAITING_BUFFER,
         /** The policy forbids the call, and the routing loop checks whether that policy is current. */
         CONFIRMING_DENIAL,
         /** The terminal reply has been passed to the connection. */
@@ -88,7 +84,6 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private Scheduler.@Nullable Timer stepTimer;
     private boolean admitted;
     private boolean classified;
-    private int repeatCount;
 
     FrontendCall(ClientConnection connection, RequestCodec codec, RequestHeaders headers) {
         this.connection = connection;
@@ -193,14 +188,13 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         if (body.getAnnouncedBytes() != RequestBody.UNKNOWN_LENGTH) {
             classifyCall();
         }
-        startBackendCall(true);
+        createBackendCall(true).start();
     }
 
-    private void startBackendCall(boolean early) {
-        BackendCall started =
-                new BackendCall(this, connection, codec, headers, arrivalNanos, policyRevision, repeatCount > 0);
-        backendCall = started;
-        started.start(early);
+    private BackendCall createBackendCall(boolean early) {
+        backendCall = new BackendCall(
+                this, connection, codec, headers, arrivalNanos, policyRevision, memory.getAccount(), early);
+        return backendCall;
     }
 
     private void classifyCall() {
@@ -273,15 +267,26 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
             endBackendCall(null);
             admitted = false;
         }
-        if (!applyPolicy() || !reserveOrRefuse(memory.getBuffer().capacity())) {
+        boolean checked = model != null
+                && modelName.equals(codec.getModelName())
+                && policyRevision == state.backend.getPolicy().getRevision();
+        if (!(checked ? checkBodySize(memory.getBuffer().readableBytes()) : applyPolicy())
+                || !reserveOrRefuse(memory.getBuffer().capacity())) {
             return;
         }
         phase = Phase.AWAITING_ADMISSION;
-        if (backendCall == null) {
-            startBackendCall(false);
-        } else {
+        if (backendCall != null) {
             backendCall.limitTimeout(getTimeoutNanos());
             decodeIfAdmitted();
+        } else if (model != null
+                && !connection.getLoop().routing
+                && !connection.overloaded
+                && isBufferSmall()
+                && !codec.needsSignature()) {
+            // Admission is likely, and asking for it first would double the events between the loops.
+            decodeInputs();
+        } else {
+            createBackendCall(false).start();
         }
     }
 
@@ -290,7 +295,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         if (source.equals(backendCall)) {
             backendCall = null;
             if (phase == Phase.AWAITING_ADMISSION) {
-                startBackendCall(false);
+                createBackendCall(false).start();
             } else if (phase == Phase.RECEIVING) {
                 allowBody(isCritical());
             }
@@ -298,14 +303,10 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     }
 
     final void onAdmitted(BackendCall source, @Nullable ModelSignature signature) {
-        if (source.equals(backendCall) && repeatCount > 0) {
-            source.submitInputs(repeatCount < MAX_REPEATS ? memory.lendInputs() : memory.takeBuffer());
-        } else if (source.equals(backendCall)) {
+        if (source.equals(backendCall)) {
             codec.setSignature(signature);
             admitted = true;
-            if (isCritical()) {
-                connection.recordCriticalCall(arrivalNanos);
-            }
+            recordAdmission();
             if (phase == Phase.RECEIVING) {
                 allowBody(isCritical());
             }
@@ -313,18 +314,34 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         }
     }
 
+    private void recordAdmission() {
+        connection.overloaded = false;
+        if (isCritical()) {
+            connection.recordCriticalCall(arrivalNanos);
+        }
+    }
+
     private void decodeIfAdmitted() {
         if (admitted && phase == Phase.AWAITING_ADMISSION) {
-            phase = Phase.PROCESSING;
-            classifyCall();
-            runStep(Step.DECODE_INPUTS, isBufferSmall() || codec.sharesAllContents());
+            decodeInputs();
         }
+    }
+
+    private void decodeInputs() {
+        phase = Phase.PROCESSING;
+        classifyCall();
+        runStep(Step.DECODE_INPUTS, isBufferSmall() || codec.sharesAllContents());
     }
 
     private void submitInputs() {
         // Shared contents keep the whole body allocated, so the reservation never shrinks here.
-        if (reserveOrRefuse(Math.max(memory.getBuffer().readableBytes(), memory.getReservedBytes()))) {
-            Objects.requireNonNull(backendCall).submitInputs(memory.lendInputs());
+        if (!reserveOrRefuse(Math.max(memory.getBuffer().readableBytes(), memory.getReservedBytes()))) {
+            return;
+        }
+        if (backendCall != null) {
+            backendCall.submitInputs(memory.takeBuffer(), memory.getResultCreditBytes());
+        } else {
+            createBackendCall(false).startWithInputs(memory.takeBuffer(), memory.getResultCreditBytes());
         }
     }
 
@@ -336,11 +353,22 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         return model != null && model.getPriority() == Priority.CRITICAL;
     }
 
+    /** A worker holds a result of {@code resultBytes} until the call has a buffer for it. */
+    final void onResultReady(BackendCall source, int resultBytes) {
+        if (source.equals(backendCall)
+                && !memory.claimResult(resultBytes, source::grantResultCredit)
+                && memory.tryReleaseInputs()) {
+            source.releaseInputs();
+        }
+    }
+
     /** Takes ownership of {@code outputs}. */
     final void onResult(String digest, ByteBuf outputs, CallTrace backendTrace) {
         backendCall = null;
+        admitted = true;
         setTrace(backendTrace);
-        if (hasReplied() || !reserveForResult(outputs.readableBytes())) {
+        recordAdmission();
+        if (hasReplied() || !reserveForResult(outputs.readableBytes(), false)) {
             outputs.release();
             return;
         }
@@ -353,51 +381,22 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         runStep(Step.ENCODE_REPLY, isBufferSmall());
     }
 
-    /** Returns false if {@code resultBytes} do not fit; the call then waits for them, or has ended. */
-    private boolean reserveForResult(long resultBytes) {
-        if (memory.tryReserveResult(resultBytes)) {
-            return true;
-        }
-        if (memory.hasDiscardedResult()) {
-            phase = Phase.AWAITING_BUFFER;
-            scheduleStepTimer(BUFFER_POLL_NANOS, this::repeatIfBufferIsFree);
-        } else {
+    /** Ends the call and returns false if a result that has come without a claim does not fit. */
+    private boolean reserveForResult(int byteCount, boolean encoded) {
+        boolean reserved = memory.tryReserveResult(byteCount, encoded);
+        if (!reserved) {
             refuseForMemory();
         }
-        return false;
-    }
-
-    private void repeatIfBufferIsFree() {
-        if (phase != Phase.AWAITING_BUFFER) {
-            return;
-        }
-        long ageNanos = connection.getNanos() - arrivalNanos;
-        long remainingNanos = getTimeoutNanos() - ageNanos;
-        if (remainingNanos <= 2 * BUFFER_POLL_NANOS) {
-            refuseForMemory();
-        } else if (memory.tryStartRepeat(repeatCount + 1 == MAX_REPEATS)) {
-            repeatCount++;
-            phase = Phase.PROCESSING;
-            startBackendCall(false);
-        } else {
-            if (ageNanos > remainingNanos) {
-                memory.recordExhaustion();
-            }
-            scheduleStepTimer(BUFFER_POLL_NANOS, this::repeatIfBufferIsFree);
-        }
+        return reserved;
     }
 
     private boolean isPossiblyExecuted() {
-        return phase == Phase.PROCESSING || phase == Phase.AWAITING_BUFFER;
+        return phase == Phase.PROCESSING && (admitted || backendCall != null);
     }
 
     /** Returns {@link Long#MAX_VALUE} if neither the client nor a known model sets a limit. */
     final long getTimeoutNanos() {
         return headers.computeTimeoutNanos(codec.getTimeoutNanos(), model);
-    }
-
-    private void scheduleStepTimer(long delayNanos, Runnable task) {
-        stepTimer = connection.getLoop().loop.schedule(delayNanos, () -> connection.execute(task));
     }
 
     private void setTrace(CallTrace backendTrace) {
@@ -412,8 +411,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     }
 
     private void writeReply() {
-        if (reserveForResult(memory.getBuffer().capacity())) {
-            memory.commitResult();
+        if (reserveForResult(memory.getBuffer().capacity(), true)) {
             phase = Phase.WRITING;
             reportCall(null);
             // The buffer's reader index shows how far the reply has been written.
@@ -422,7 +420,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     }
 
     private void reportCall(@Nullable Reason reason) {
-        ReplyCounts counts = state.getAccount(model).replyCounts;
+        ReplyCounts counts = memory.getAccount().replyCounts;
         if (reason == null) {
             counts.recordResult(connection.getNanos() - arrivalNanos);
         } else {
@@ -453,15 +451,19 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     /** Replaces the buffer with what {@code next} makes of it, and then continues, unless the call has ended. */
     private void runStep(Step next, boolean inline) {
         step = next;
-        long timeoutNanos = getTimeoutNanos();
         if (inline) {
             finishStep(memory.runStep(this));
         } else if (!memory.submitStep(this, this::finishStep)) {
             refuseForMemory();
-        } else if (timeoutNanos != Long.MAX_VALUE && backendCall == null) {
+        } else if (getTimeoutNanos() != Long.MAX_VALUE && backendCall == null) {
             // A backend call has a deadline timer of its own.
-            scheduleStepTimer(
-                    timeoutNanos - (connection.getNanos() - arrivalNanos), () -> failAtDeadline(timeoutNanos));
+            long timeoutNanos = getTimeoutNanos();
+            stepTimer = connection
+                    .getLoop()
+                    .loop
+                    .schedule(
+                            timeoutNanos - (connection.getNanos() - arrivalNanos),
+                            () -> connection.execute(() -> failAtDeadline(timeoutNanos)));
         }
     }
 
@@ -566,30 +568,15 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                         : state.createDrainingFailure(modelName));
     }
 
-    final void onFailure(BackendCall source, Failure failure, CallTrace backendTrace) {
+    /** {@code backendTrace} is null unless the call was admitted. */
+    final void onFailure(BackendCall source, Failure failure, @Nullable CallTrace backendTrace) {
         if (source.equals(backendCall)) {
             backendCall = null;
-            long pushbackNanos = Math.clamp(
-                    MILLISECONDS.toNanos(failure.retryAfterMillis()), BUFFER_POLL_NANOS, MAX_TOKEN_POLL_NANOS);
-            if (repeatCount > 0
-                    && failure.reason() == Reason.QUOTA_EXCEEDED
-                    && connection.getNanos() - arrivalNanos + 2 * pushbackNanos < getTimeoutNanos()) {
-                repeatCount--;
-                phase = Phase.AWAITING_BUFFER;
-                memory.postponeRepeat();
-                scheduleStepTimer(pushbackNanos, this::repeatIfBufferIsFree);
-                return;
-            }
-            if (repeatCount > 0 && failure.reason().getOutcome() == Outcome.OVERLOAD) {
-                // An overload promises that the request was never executed.
-                refuse(state.createFailure(
-                        Reason.DEADLINE,
-                        modelName,
-                        "the result found no buffer, and another execution was refused with " + failure.message()));
-                return;
-            }
-            if (admitted) {
+            if (backendTrace != null) {
                 setTrace(backendTrace);
+                recordAdmission();
+            } else {
+                connection.overloaded = true;
             }
             refuse(failure);
         }
@@ -658,6 +645,9 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                     Reason.NO_CAPACITY,
                     modelName,
                     "the body arrived too slowly; the timeout is " + timeoutNanos / 1_000_000 + " ms"));
+        } else if (memory.isAwaitingClaim() && nowNanos - arrivalNanos > getTimeoutNanos() / 2) {
+            // Clients that do not read may hold the buffers.
+            memory.recordExhaustion();
         } else if (phase == Phase.WRITING && writeStartNanos == 0) {
             writeStartNanos = nowNanos;
         } else if (phase == Phase.WRITING && nowNanos - writeStartNanos > getWriteTimeoutNanos(timeoutNanos)) {

@@ -33,7 +33,6 @@ final class FrontendState {
         final BufferBudget.Usage usage = new BufferBudget.Usage();
         final CodecThreads.TaskQueue codecTasks = new CodecThreads.TaskQueue();
         final UploadPermits uploadPermits = new UploadPermits();
-        final DiscardedResult.Totals discardedResults = new DiscardedResult.Totals();
         final ReplyCounts replyCounts = new ReplyCounts();
 
         /** When a reservation last failed; 0 if none has. */
@@ -80,12 +79,13 @@ final class FrontendState {
         maxConnectionAgeNanos = maxConnectionAge.toNanos();
         ioLoops = transport.getIoLoops();
         codecThreads = new CodecThreads(ioLoops.getBulkLoops().size());
-        routingLoop = new ConnectionLoop(transport.getLoop(), keyMode, throttleCount);
+        routingLoop = new ConnectionLoop(transport.getLoop(), transport.getLoop(), keyMode, throttleCount);
         loops.put(transport.getLoop(), routingLoop);
     }
 
     ConnectionLoop getLoop(NodeLoop loop) {
-        return loops.computeIfAbsent(loop, unused -> new ConnectionLoop(loop, keyMode, throttleCount));
+        return loops.computeIfAbsent(
+                loop, unused -> new ConnectionLoop(loop, routingLoop.loop, keyMode, throttleCount));
     }
 
     ConnectionLoop selectIoLoop(boolean critical) {
@@ -103,9 +103,11 @@ final class FrontendState {
 
     /** Names that the policy does not have share one account. */
     ModelAccount getAccount(@Nullable ModelPolicy model) {
-        return model == null
-                ? unknownModelAccount
-                : accounts.computeIfAbsent(model.getName(), name -> new ModelAccount());
+        if (model == null) {
+            return unknownModelAccount;
+        }
+        ModelAccount account = accounts.get(model.getName());
+        return account != null ? account : accounts.computeIfAbsent(model.getName(), _ -> new ModelAccount());
     }
 
     ReplyCounts getReplyCounts(String modelName) {

@@ -32,6 +32,7 @@ import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.core.routing.RouterHost;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
 import com.dinvale.modelpool.gateway.backend.ByteBufPayloads;
+import com.dinvale.modelpool.gateway.backend.EventClock;
 import com.dinvale.modelpool.gateway.backend.RoutingBackend;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.link.Link;
@@ -76,7 +77,8 @@ final class WarmUpPool implements RouterHost<ByteBuf>, ByteBufPayloads {
 
     /** The workers' listeners close with the loop of {@code transport}. */
     WarmUpPool(Transport transport, RoutingOptions options) {
-        scheduler = transport.getLoop();
+        EventClock clock = new EventClock(transport.getLoop());
+        scheduler = clock.getScheduler();
         quota = new WarmUpQuota(scheduler, policy);
         List<Tensor> tensors =
                 List.of(Tensor.createBytes("output", Digests.getHex(DIGEST).getBytes(US_ASCII)));
@@ -93,8 +95,8 @@ final class WarmUpPool implements RouterHost<ByteBuf>, ByteBufPayloads {
                     .setWorkerId(workerId)
                     .setLinkAddress(new Address(WarmUp.LOOPBACK.host(), port).toString()));
         }
-        backend =
-                new RoutingBackend(transport, new Router<>(scheduler, new SplittableRandom(), this, options), _ -> {});
+        backend = new RoutingBackend(
+                transport, clock, new Router<>(scheduler, new SplittableRandom(), this, options), _ -> {});
         backend.getRouter().applyPolicy(policy);
         backend.applyDirectory(directory.build());
         backend.markWarmedUp();

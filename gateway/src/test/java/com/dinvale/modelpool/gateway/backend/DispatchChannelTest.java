@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.api.proto.Probe;
+import com.dinvale.modelpool.api.proto.ResultCredit;
 import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.transport.*;
 import com.dinvale.modelpool.transport.link.Link;
@@ -16,7 +17,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -80,7 +80,7 @@ class DispatchChannelTest {
             @Override
             public void onOpened(Link<GatewayMessage> link) {
                 channel.complete(new DispatchChannel(
-                        new DispatchChannel.Context(gateway, () -> POLICY, new HashSet<>()),
+                        new DispatchChannel.Context(gateway, () -> POLICY),
                         address,
                         link,
                         (message, payload) -> results.add(ByteBufUtil.getBytes(payload)),
@@ -89,7 +89,7 @@ class DispatchChannelTest {
 
             @Override
             public void onMessage(WorkerMessage message, ByteBuf payload) {
-                channel.join().inspectMessage(message, payload);
+                channel.join().inspectMessage(message);
                 results.add(ByteBufUtil.getBytes(payload));
             }
 
@@ -169,12 +169,19 @@ class DispatchChannelTest {
     }
 
     @Test
-    void modelWithLargeResultsMovesToItsPayloadLink() throws Exception {
+    void creditForALargeResultUsesThePayloadLinkAndNamesTheChannel() throws Exception {
         sendDispatch(1, "bulk", SMALL);
-        sendResult(requests.take(), LARGE);
-        assertThat(results.take()).isEqualTo(LARGE);
-        sendDispatch(2, "bulk", SMALL);
-        assertThat(requests.take().link().getPayloadPriority()).isEqualTo(Priority.BULK);
+        long channelId = requests.take().message().getChannelId();
+        gatewayLoop.execute(() -> channel.join()
+                .send(GatewayMessage.newBuilder()
+                        .setResultCredit(
+                                ResultCredit.newBuilder().setAttemptId(1).setModel("bulk"))
+                        .build()));
+        Received credit = requests.take();
+        assertThat(credit.link().getPayloadPriority()).isEqualTo(Priority.BULK);
+        assertThat(credit.message().getChannelId()).isNotZero().isEqualTo(channelId);
+        credit.link().close();
+        assertThat(lostAttemptIds.take()).isEqualTo(1);
     }
 
     @Test

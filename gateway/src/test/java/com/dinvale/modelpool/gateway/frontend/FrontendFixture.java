@@ -27,6 +27,7 @@ import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.http.NodeEndpoints;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.util.ReferenceCountUtil;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -57,7 +58,8 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     final IoLoops ioLoops = IoLoops.startLoops(loop, 1, 2);
     final AtomicInteger cancelCount = new AtomicInteger();
     final AtomicInteger admissionCount = new AtomicInteger();
-    final AtomicInteger duplicateCount = new AtomicInteger();
+    final AtomicInteger announcedResultCount = new AtomicInteger();
+    final AtomicInteger sentResultCount = new AtomicInteger();
     final Queue<Runnable> heldReplies = new ConcurrentLinkedQueue<>();
     final FrontendState state;
     final Frontend frontend;
@@ -66,7 +68,9 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     volatile boolean leaseValid = true;
     volatile boolean ready = true;
     volatile boolean overQuota;
-    volatile boolean overQuotaForDuplicates;
+    /** False for a worker of release 0.4.0. */
+    volatile boolean awaitsCredits = true;
+
     volatile boolean failingAttempts;
     volatile boolean holdsEveryModel;
     /** If set, what threads other than the routing loop read, as just before that loop applies a newer policy. */
@@ -171,16 +175,37 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
         lastVersion = call.getModelVersion();
         CallHandle<ByteBuf> handle = new CallHandle<ByteBuf>() {
             private boolean ended;
+            private ByteBuf result;
+
+            @Override
+            public void grantResultCredit(int resultBytes) {
+                loop.execute(this::sendResult);
+            }
+
+            private void sendResult() {
+                if (!ended && result != null) {
+                    ended = true;
+                    sentResultCount.incrementAndGet();
+                    call.onResult(DIGEST, result, TRACE);
+                }
+                ReferenceCountUtil.release(result);
+                result = null;
+            }
 
             @Override
             public void submitInputs(ByteBuf inputs) {
                 lastTimeoutNanos = call.getTimeoutNanos();
                 Runnable reply = () -> {
-                    if (!ended) {
-                        ended = true;
-                        call.onResult(DIGEST, call.getModelName().equals("expand") ? LARGE_OUTPUTS : inputs, TRACE);
-                    }
+                    result = ended
+                            ? null
+                            : (call.getModelName().equals("expand") ? LARGE_OUTPUTS : inputs).retainedSlice();
                     inputs.release();
+                    if (result != null && awaitsCredits && result.readableBytes() > call.getResultCreditBytes()) {
+                        announcedResultCount.incrementAndGet();
+                        call.onResultReady(result.readableBytes());
+                    } else {
+                        sendResult();
+                    }
                 };
                 if (failingAttempts) {
                     inputs.release();
@@ -196,6 +221,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
             public void rejectInputs(Failure failure) {
                 if (!ended) {
                     ended = true;
+                    sendResult();
                     call.onFailure(failure, TRACE);
                 }
             }
@@ -204,12 +230,11 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
             public void cancel() {
                 cancelCount.addAndGet(ended ? 0 : 1);
                 ended = true;
+                sendResult();
             }
         };
-        duplicateCount.addAndGet(call.isDuplicate() ? 1 : 0);
-        boolean lacksToken = overQuota || (overQuotaForDuplicates && call.isDuplicate());
-        if (!leaseValid || lacksToken) {
-            Reason reason = lacksToken ? Reason.QUOTA_EXCEEDED : Reason.POLICY_STALE;
+        if (!leaseValid || overQuota) {
+            Reason reason = overQuota ? Reason.QUOTA_EXCEEDED : Reason.POLICY_STALE;
             handle.rejectInputs(new Failure(reason, reason.name(), "", 3_600_000));
         } else if (policy.findModel(call.getModelName()) != null) {
             admissionCount.incrementAndGet();

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.dinvale.modelpool.api.Reason;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.transport.http.Http2ServerConnection;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
@@ -162,79 +161,81 @@ class ReplyDeliveryTest {
                 assertThat(fixture.state.budget.getReservedBytes()).isLessThan(97 << 20);
             }
         }
+        assertThat(fixture.admissionCount).hasValue(30);
+        fixture.waitUntilIdle();
+    }
+
+    /** Returns the streams of {@code replyCount} results of 4 MiB, of which the client has read only the first window. */
+    private static List<Integer> leaveRepliesUnread(RawGrpcClient client, int replyCount) throws IOException {
+        List<Integer> streamIds = new ArrayList<>();
+        for (int count = 0; count < replyCount; count++) {
+            streamIds.add(client.sendInference(createRequest("expand", new byte[1])));
+            client.readData(streamIds.getLast(), 1);
+        }
+        return streamIds;
+    }
+
+    @Test
+    void resultStaysOnItsWorkerUntilSlowReadersAreCutOffAtHalfOfItsDeadline() throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
+            leaveRepliesUnread(client, 23);
+            long startNanos = System.nanoTime();
+            client.sendInference(createRequest("expand", new byte[1]), "grpc-timeout", "600m");
+            var account = fixture.state.getAccount(fixture.getPolicy().findModel("expand"));
+            fixture.waitUntil("the shortage", () -> account.exhaustedNanos != 0);
+            assertThat(Duration.ofNanos(account.exhaustedNanos - startNanos)).isGreaterThan(Duration.ofMillis(300));
+            assertThat(fixture.announcedResultCount).hasValue(24);
+            assertThat(fixture.sentResultCount).hasValue(23);
+        }
         fixture.waitUntilIdle();
     }
 
     @Test
-    void callThatFindsNoBufferForItsResultEndsAtItsDeadline() throws IOException {
+    void resultOfAWorkerWithoutCreditsIsDeliveredIfItFits() throws IOException {
+        fixture.awaitsCredits = false;
         try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
-            for (int count = 0; count < 23; count++) {
-                client.readData(client.sendInference(createRequest("expand", new byte[1])), 1);
-            }
-            long startNanos = System.nanoTime();
-            assertThat(client.callMethod("ModelInfer", createRequest("expand", new byte[1]), "grpc-timeout", "500m")
+            leaveRepliesUnread(client, 23);
+            assertThat(client.callMethod("ModelInfer", createRequest("expand", new byte[1]))
                             .trailers())
                     .containsEntry("modelpool-reason", "DEADLINE");
-            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(400));
-        }
-        fixture.waitUntilIdle();
-    }
-
-    /** Delivers the held {@code reply}, and returns when its connection has taken or discarded the result. */
-    private void deliverReply(Runnable reply) {
-        CompletableFuture.runAsync(reply, fixture.loop).join();
-        fixture.state.connections.forEach(
-                connection -> CompletableFuture.runAsync(() -> {}, connection).join());
-    }
-
-    @Test
-    void resultIsDeliveredAlthoughAnotherCallArrivesDuringEachExecution() throws IOException {
-        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
-            // These leave room for a result of 4 MiB or an input of 5 MiB, but not for both.
-            for (int count = 0; count < 22; count++) {
-                client.readData(client.sendInference(createRequest("expand", new byte[1])), 1);
-            }
-            fixture.holdsEveryModel = true;
-            int streamId = client.sendInference(createRequest("expand", new byte[1]));
-            List<Runnable> cancelledReplies = new ArrayList<>();
-            for (int executionCount = 0; executionCount < 4; executionCount++) {
-                fixture.waitUntil("the execution", () -> !fixture.heldReplies.isEmpty());
-                Runnable reply = fixture.heldReplies.remove();
-                int otherId = client.sendInference(createRequest("expand", new byte[5 << 20]));
-                fixture.waitUntil(
-                        "the other call's execution or refusal",
-                        () -> fixture.heldReplies.size() + fixture.state.bufferRefusalCount.sum() > 0);
-                cancelledReplies.addAll(fixture.heldReplies);
-                fixture.heldReplies.clear();
-                deliverReply(reply);
-                client.writeFrame(Http2FrameTypes.RST_STREAM, 0, otherId, new byte[4]);
-            }
-            fixture.heldReplies.addAll(cancelledReplies);
-            client.incrementWindow(streamId, 1 << 30);
-            assertThat(client.readResponse(streamId).trailers()).containsEntry("grpc-status", "0");
         }
         fixture.waitUntilIdle();
     }
 
     @Test
-    @ExpectedFailure(journal = "waiting-results-discarded.md", message = "calls that ended before their deadline")
     void callWaitsForABufferBesideManyWaitingInputs() throws IOException {
         try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
             // 76 MiB of unread results and 18 MiB of inputs leave no room for a result of 4 MiB.
-            for (int count = 0; count < 19; count++) {
-                client.readData(client.sendInference(createRequest("expand", new byte[1])), 1);
-            }
+            List<Integer> streamIds = leaveRepliesUnread(client, 19);
             fixture.holdsEveryModel = true;
             for (int count = 0; count < 18; count++) {
-                client.sendInference(createRequest("expand", new byte[1 << 20]));
+                streamIds.add(client.sendInference(createRequest("expand", new byte[1 << 20])));
             }
             fixture.waitUntil("18 executions", () -> fixture.heldReplies.size() == 18);
-            for (int count = 0; count < 18; count++) {
-                deliverReply(fixture.heldReplies.remove());
+            fixture.releaseHeldCalls();
+            fixture.waitUntil("18 results", () -> fixture.announcedResultCount.get() == 19 + 18);
+            for (int streamId : streamIds) {
+                client.incrementWindow(streamId, 1 << 30);
             }
-            assertThat(fixture.state.bufferRefusalCount.sum())
-                    .as("calls that ended before their deadline")
-                    .isZero();
+            for (int streamId : streamIds) {
+                assertThat(client.readResponse(streamId).trailers()).containsEntry("grpc-status", "0");
+            }
+        }
+        assertThat(fixture.admissionCount).hasValue(19 + 18);
+        fixture.waitUntilIdle();
+    }
+
+    @Test
+    void inputsThatFillAConnectionDoNotBlockTheFirstResult() throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            fixture.holdsEveryModel = true;
+            int streamId = client.sendInference(createRequest("expand", new byte[1]));
+            for (int count = 0; count < 5; count++) {
+                client.sendInference(createRequest("expand", new byte[19 << 20]));
+            }
+            fixture.waitUntil("6 executions", () -> fixture.heldReplies.size() == 6);
+            fixture.loop.execute(fixture.heldReplies.remove());
+            assertThat(client.readResponse(streamId).trailers()).containsEntry("grpc-status", "0");
         }
     }
 
@@ -252,10 +253,7 @@ class ReplyDeliveryTest {
                     (head + "x".repeat(16 << 20)).getBytes(UTF_8),
                     "inference-header-content-length",
                     Integer.toString(head.length()));
-            var discarded = fixture.state.getAccount(fixture.getPolicy().findModel("echo")).discardedResults;
-            fixture.waitUntil(
-                    "the discarded result",
-                    () -> discarded.getInputBytes() + fixture.state.bufferRefusalCount.sum() > 0);
+            fixture.waitUntil("the result", () -> fixture.announcedResultCount.get() > 0);
             for (int openId = 1; openId <= streamId; openId += 2) {
                 client.incrementWindow(openId, 1 << 30);
             }
@@ -279,26 +277,6 @@ class ReplyDeliveryTest {
                             connection))
                     .succeedsWithin(FrontendFixture.TIMEOUT);
         }
-    }
-
-    @Test
-    void repeatWaitsForASpareToken() throws IOException {
-        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
-            for (int count = 0; count < 23; count++) {
-                client.readData(client.sendInference(createRequest("expand", new byte[1])), 1);
-            }
-            fixture.overQuotaForDuplicates = true;
-            int streamId = client.sendInference(createRequest("expand", new byte[1]));
-            var discarded = fixture.state.getAccount(fixture.getPolicy().findModel("expand")).discardedResults;
-            fixture.waitUntil("the discarded result", () -> discarded.getInputBytes() > 0);
-            client.incrementWindow(1, 1 << 30);
-            client.incrementWindow(streamId, 1 << 30);
-            client.readResponse(1);
-            fixture.waitUntil("the refused repeat", () -> fixture.duplicateCount.get() > 0);
-            fixture.overQuotaForDuplicates = false;
-            assertThat(client.readResponse(streamId).trailers()).containsEntry("grpc-status", "0");
-        }
-        fixture.waitUntilIdle();
     }
 
     @Test

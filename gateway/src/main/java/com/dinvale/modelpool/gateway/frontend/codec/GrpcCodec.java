@@ -68,6 +68,11 @@ public final class GrpcCodec extends RequestCodec {
     }
 
     @Override
+    public boolean convertsOutputs() {
+        return !raw;
+    }
+
+    @Override
     public boolean isHeadSmall(int bodyBytes) {
         return true;
     }

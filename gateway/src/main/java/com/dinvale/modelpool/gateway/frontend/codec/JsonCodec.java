@@ -485,7 +485,7 @@ public final class JsonCodec extends RequestCodec {
     }
 
     @Override
-    public boolean requestsTextOutputs() {
+    public boolean convertsOutputs() {
         return flaggedOutputs.isEmpty() ? !binaryByDefault : !flaggedOutputs.equals(binaryOutputs);
     }
 

@@ -119,10 +119,8 @@ public abstract class RequestCodec {
         return false;
     }
 
-    /** Whether the request asks for an output as text, which can take several times its size. */
-    public boolean requestsTextOutputs() {
-        return false;
-    }
+    /** Whether an output returns as text or as typed contents, which can take several times its size. Valid after {@link #decodeInputs}. */
+    public abstract boolean convertsOutputs();
 
     public final void setSignature(@Nullable ModelSignature signature) {
         this.signature = signature;
