@@ -21,7 +21,12 @@ public record ExecutionShape(int maxBatchSize, int threadCount) {
     }
 
     /** Returns the fewest slots that hold whole batches and are at least {@code slotCount}. */
-    public int roundUpSlots(double slotCount) {
-        return (int) Math.ceil(slotCount / threadCount) * threadCount;
+    public double roundUpSlots(double slotCount) {
+        return Math.ceil(slotCount / threadCount) * threadCount;
+    }
+
+    /** Returns the most slots that hold whole batches and are at most {@code slotCount}. */
+    public double roundDownSlots(double slotCount) {
+        return Math.floor(slotCount / threadCount) * threadCount;
     }
 }

@@ -3,10 +3,12 @@ package com.dinvale.modelpool.cli.infer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.ByteSizes;
+import com.dinvale.modelpool.api.Durations;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorRows;
 import com.dinvale.modelpool.cli.plan.ModelProfile;
 import com.dinvale.modelpool.client.InferenceReply;
 import com.dinvale.modelpool.client.InferenceRequest;
@@ -25,18 +27,21 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Times a model through the Java client, without queueing of its own. */
 @Command(
         name = "measure",
-        description = "Send requests one after another, and print their latency, service time and peak memory.")
+        description = "Time requests one after another, report the peak memory, and advise on batching and threads.")
 public final class MeasureCommand implements Callable<Integer> {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final int QUANTILE_COUNT = 200;
@@ -79,6 +84,14 @@ public final class MeasureCommand implements Callable<Integer> {
             description = "Least measured time, after a warm-up of the same length. Default: 3s.")
     Duration duration = Duration.ofSeconds(3);
 
+    @Option(
+            names = "--try-threads",
+            split = ",",
+            paramLabel = "N",
+            description = "Also time the first request with these numbers of threads, each on a temporary copy of the"
+                    + " model. Needs the admin API, and a client key for every model.")
+    List<Integer> threadCounts = new ArrayList<>();
+
     @Option(names = "--json", description = "Print JSON, which 'plan --profile' reads.")
     boolean json;
 
@@ -89,17 +102,88 @@ public final class MeasureCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         List<Supplier<InferenceRequest>> inputs = listInputs();
-        try (ModelPoolClient client =
-                gateways.createClientBuilder().setRetryOverloads(false).build()) {
+        if (!threadCounts.isEmpty() && !gateways.cluster.hasControllers()) {
+            throw new InvalidInputException(
+                    "--try-threads needs the admin API; give --dir, or the controllers and a token");
+        }
+        try (AdminClient admin = gateways.cluster.hasControllers() ? gateways.cluster.createAdminClient() : null;
+                ModelPoolClient client =
+                        gateways.createClientBuilder().setRetryOverloads(false).build()) {
             sendRequests(client, inputs, 1);
             latencyNanos.reset();
             serviceNanos.reset();
             failureCounts.clear();
             sendRequests(client, inputs, inputs.size());
+            // Before the batches, which a model without batching never runs.
+            long peakMemoryBytes = queryAdmin(admin, "/v1/models/")
+                    .findPath(ModelProfile.MEMORY_KEY)
+                    .asLong(0);
+            JsonNode entry = queryAdmin(admin, "/v1/pool/models/");
+            Advice advice = latencyNanos.getTotalCount() == 0
+                    ? null
+                    : createAdvice(RequestTimer.create(client), admin, entry, inputs);
+            if (json) {
+                ObjectNode report = createReport(peakMemoryBytes)
+                        .put(
+                                ModelProfile.THREADS_KEY,
+                                admin == null
+                                        ? null
+                                        : (Integer) entry.path("threads").asInt(1));
+                System.out.println((advice == null ? report : advice.addTo(report)).toPrettyString());
+            } else {
+                System.out.println(formatText(peakMemoryBytes) + (advice == null ? "" : advice.formatText()));
+            }
+            return advice == null ? 1 : 0;
         }
-        long peakMemoryBytes = readPeakMemory();
-        System.out.println(json ? formatJson(peakMemoryBytes) : formatText(peakMemoryBytes));
-        return latencyNanos.getTotalCount() > 0 ? 0 : 1;
+    }
+
+    private Advice createAdvice(
+            RequestTimer timer, @Nullable AdminClient admin, JsonNode entry, List<Supplier<InferenceRequest>> inputs)
+            throws InterruptedException {
+        InferenceRequest first = inputs.getFirst().get();
+        BatchTrial batches = new BatchTrial(timer, first);
+        inputs.forEach(input -> batches.addInputs(input.get().inputs()));
+        // A request may wait for one batch and run in the next, and the queue needs time too.
+        double maxBatchMillis =
+                (double) Durations.parseDuration(entry.path("deadline").asString("1s"))
+                                .toNanos()
+                        / 1e6
+                        / 4;
+        return new Advice(
+                batches.runTrial(duration, maxBatchMillis),
+                TensorRows.countRows(first.inputs()),
+                admin == null || threadCounts.isEmpty()
+                        ? ThreadTrial.estimateThreads(serviceNanos.getMean() / 1e6)
+                        : ThreadTrial.measureThreads(admin, timer, entry, first, threadCounts, duration));
+    }
+
+    private record Advice(BatchTrial.Result batches, long rowsPerRequest, ThreadTrial threads) {
+        String formatText() {
+            Boolean independent = batches.independent();
+            return String.format(
+                    "%nrows  %s%nbatching  %s: %s%nthreads  %s: %s",
+                    independent == null
+                            ? "not checked"
+                            : independent ? "independent in these requests" : "cannot be joined",
+                    batches.maxBatchSize() == 1 ? "off" : "{max_batch_size: " + batches.maxBatchSize() + "}",
+                    batches.explanation(),
+                    threads.threadCount() == 0 ? "not measured" : Integer.toString(threads.threadCount()),
+                    threads.explanation());
+        }
+
+        ObjectNode addTo(ObjectNode report) {
+            report.putObject("batching_advice")
+                    .put("independent_rows", batches.independent())
+                    .put("max_batch_size", batches.maxBatchSize())
+                    .put("explanation", batches.explanation())
+                    .put(ModelProfile.ROWS_KEY, rowsPerRequest)
+                    .putPOJO(ModelProfile.BATCH_TIMES_KEY, batches.millisByRequestCount());
+            report.putObject("threads_advice")
+                    .put("thread_count", threads.threadCount() == 0 ? null : (Integer) threads.threadCount())
+                    .put("explanation", threads.explanation())
+                    .putPOJO("service_ms_by_thread_count", threads.millisByThreadCount());
+            return report;
+        }
     }
 
     /** Files are read for each request, so that any number of them fits in memory. */
@@ -150,16 +234,9 @@ public final class MeasureCommand implements Callable<Integer> {
         }
     }
 
-    /** Returns 0 without access to the admin API. */
-    private long readPeakMemory() {
-        if (!gateways.cluster.hasControllers()) {
-            return 0;
-        }
-        try (AdminClient client = gateways.cluster.createAdminClient()) {
-            return client.getJson("/v1/models/" + URLEncoder.encode(model, UTF_8))
-                    .findPath(ModelProfile.MEMORY_KEY)
-                    .asLong(0);
-        }
+    /** Returns a missing node without access to the admin API. The model's name follows {@code pathPrefix}. */
+    private JsonNode queryAdmin(@Nullable AdminClient admin, String pathPrefix) {
+        return admin == null ? MissingNode.getInstance() : admin.getJson(pathPrefix + URLEncoder.encode(model, UTF_8));
     }
 
     private String formatText(long peakMemoryBytes) {
@@ -183,7 +260,7 @@ public final class MeasureCommand implements Callable<Integer> {
                 nanos.getMaxValue() / 1e6);
     }
 
-    private String formatJson(long peakMemoryBytes) {
+    private ObjectNode createReport(long peakMemoryBytes) {
         ObjectNode report = JsonMapper.shared().createObjectNode().put("result_count", latencyNanos.getTotalCount());
         report.putPOJO("failure_counts", failureCounts);
         putPercentiles(report.putObject("latency_ms"), latencyNanos);
@@ -193,7 +270,7 @@ public final class MeasureCommand implements Callable<Integer> {
         for (int index = 0; index < QUANTILE_COUNT && serviceNanos.getTotalCount() > 0; index++) {
             samples.add(serviceNanos.getValueAtPercentile(100 * (index + 0.5) / QUANTILE_COUNT) / 1e6);
         }
-        return report.toPrettyString();
+        return report;
     }
 
     private static void putPercentiles(ObjectNode target, Histogram nanos) {

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -14,10 +16,30 @@ import tools.jackson.databind.json.JsonMapper;
  * What {@code measure --json} and {@code describe --json} have measured of a model.
  *
  * @param peakMemoryBytes 0 if unknown
+ * @param threadCount the model's {@code threads} during the measurement
+ * @param batchTimeFactors by number of requests, how many times as long as one request a batch takes
+ * @param rowsPerRequest the first dimension of those requests
  */
-public record ModelProfile(ServiceTimes serviceTimes, long peakMemoryBytes) {
+public record ModelProfile(
+        ServiceTimes serviceTimes,
+        long peakMemoryBytes,
+        int threadCount,
+        NavigableMap<Integer, Double> batchTimeFactors,
+        int rowsPerRequest) {
+    public static final String THREADS_KEY = "threads";
+    public static final String BATCH_TIMES_KEY = "service_ms_by_request_count";
+    public static final String ROWS_KEY = "rows_per_request";
     public static final String SAMPLES_KEY = "service_samples_ms";
     public static final String MEMORY_KEY = "peak_memory_bytes";
+
+    private static NavigableMap<Integer, Double> readBatchTimeFactors(JsonNode millis) {
+        NavigableMap<Integer, Double> factors = new TreeMap<>();
+        millis.properties()
+                .forEach(entry -> factors.put(
+                        Integer.valueOf(entry.getKey()),
+                        entry.getValue().asDouble(0) / millis.path("1").asDouble(0)));
+        return factors;
+    }
 
     /** {@code -} is standard input. */
     static ModelProfile readFile(Path file) {
@@ -35,7 +57,13 @@ public record ModelProfile(ServiceTimes serviceTimes, long peakMemoryBytes) {
                     new ServiceTimes(samples.valueStream()
                             .mapToDouble(millis -> millis.asDouble() * 1e6)
                             .toArray()),
-                    root.findPath(MEMORY_KEY).asLong(0));
+                    root.findPath(MEMORY_KEY).asLong(0),
+                    Math.max(1, root.findPath(THREADS_KEY).asInt(1)),
+                    readBatchTimeFactors(root.findPath(BATCH_TIMES_KEY)),
+                    Math.max(1, root.findPath(ROWS_KEY).asInt(1)));
+        } catch (NumberFormatException e) {
+            throw new InvalidInputException(
+                    file + " has a key in " + BATCH_TIMES_KEY + " that is not a whole number", e);
         } catch (JacksonException e) {
             throw new InvalidInputException(file + " is not valid JSON: " + e.getOriginalMessage(), e);
         } catch (IOException e) {

@@ -1,14 +1,17 @@
 package com.dinvale.modelpool.cli.plan;
 
+import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.core.capacity.BatchedPlan;
 import com.dinvale.modelpool.core.capacity.ReserveGoal;
 import com.dinvale.modelpool.core.capacity.ReservePlan;
-import com.dinvale.modelpool.core.capacity.ReserveSizer;
 import com.dinvale.modelpool.core.capacity.ServiceTimes;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,8 +65,22 @@ public final class PlanCommand implements Callable<Integer> {
     @Option(
             names = "--slots-per-replica",
             paramLabel = "N",
-            description = "Slots that the model can use on each worker (default: ${DEFAULT-VALUE}).")
-    int slotsPerReplica = 1;
+            description = "Slots that the model can use on each worker (default: its threads).")
+    @Nullable
+    Integer slotsPerReplica;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description =
+                    "The model's threads, with which the service time was measured (default: the profile's, or 1).")
+    @Nullable
+    Integer threads;
+
+    @Option(
+            names = "--batching",
+            description = "Also choose max_batch_size, from the batches in a profile of 'measure'.")
+    boolean batching;
 
     @Option(names = "--round-trip", paramLabel = "DURATION", description = "Network round trip (default: 1ms).")
     Duration roundTrip = Duration.ofMillis(1);
@@ -90,20 +107,39 @@ public final class PlanCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         ModelProfile profile = readProfile();
+        int threadCount = threads != null ? threads : profile.threadCount();
+        int slotCount = slotsPerReplica != null ? slotsPerReplica : threadCount;
+        if (threadCount < 1 || threadCount > ModelSchema.MAX_THREADS) {
+            throw new InvalidInputException(
+                    "--threads is " + threadCount + "; expected 1 to " + ModelSchema.MAX_THREADS);
+        }
+        if (slotCount < threadCount) {
+            throw new InvalidInputException(
+                    "slots per replica is " + slotCount + "; expected at least the model's threads, " + threadCount);
+        }
+        if (batching && profile.batchTimeFactors().isEmpty()) {
+            throw new InvalidInputException(
+                    "--batching needs a --profile in which 'measure' has found the rows independent");
+        }
+        int concurrency = slotCount / threadCount;
         // The peak may be that of one request at a time, and the profile does not say which part of it requests share.
-        long memoryMib = (long)
-                Math.ceil(MEMORY_HEADROOM_FACTOR * slotsPerReplica * (double) profile.peakMemoryBytes() / (1 << 20));
-        ReservePlan plan = ReserveSizer.planReserve(new ReserveGoal(
+        long memoryMib =
+                (long) Math.ceil(MEMORY_HEADROOM_FACTOR * concurrency * (double) profile.peakMemoryBytes() / (1 << 20));
+        ReserveGoal goal = new ReserveGoal(
                 rate,
                 profile.serviceTimes(),
                 budget.toNanos(),
                 computeFailureShare(),
-                slotsPerReplica,
+                concurrency,
                 roundTrip.toNanos(),
                 maxUtilization,
-                batchSize));
+                batchSize);
+        BatchedPlan batched = BatchedPlan.planReserve(goal, batching ? profile.batchTimeFactors() : new TreeMap<>());
+        ReservePlan plan = batched.reserve().multiplySlots(threadCount);
+        ExecutionShape shape = new ExecutionShape(
+                batched.maxBatchSize() == 1 ? 1 : batched.maxBatchSize() * profile.rowsPerRequest(), threadCount);
         PrintWriter out = spec.commandLine().getOut();
-        out.println(json ? formatJson(plan, memoryMib) : formatText(plan, memoryMib));
+        out.println(json ? formatJson(plan, shape, memoryMib) : formatText(plan, shape, memoryMib));
         out.flush();
         return 0;
     }
@@ -124,14 +160,17 @@ public final class PlanCommand implements Callable<Integer> {
             throw new InvalidInputException("give either --profile, or --service-time with an optional --service-p99");
         }
         Duration p99 = serviceP99 != null ? serviceP99 : serviceTime;
-        return new ModelProfile(ServiceTimes.fitLogNormal(serviceTime.toNanos(), p99.toNanos()), 0);
+        return new ModelProfile(
+                ServiceTimes.fitLogNormal(serviceTime.toNanos(), p99.toNanos()), 0, 1, new TreeMap<>(), 1);
     }
 
-    private static String formatJson(ReservePlan plan, long memoryMib) {
+    private static String formatJson(ReservePlan plan, ExecutionShape shape, long memoryMib) {
         return JsonMapper.shared()
                 .createObjectNode()
                 .put("slots", plan.slots())
                 .put("replicas", plan.replicas())
+                .put("threads", shape.threadCount())
+                .put("max_batch_size", shape.maxBatchSize())
                 .put("memory_bytes", memoryMib == 0 ? null : (Long) (memoryMib << 20))
                 .put("usable_slots", plan.usableSlots())
                 .put("busy_slots", plan.busySlots())
@@ -142,7 +181,7 @@ public final class PlanCommand implements Callable<Integer> {
                 .toPrettyString();
     }
 
-    private String formatText(ReservePlan plan, long memoryMib) {
+    private String formatText(ReservePlan plan, ExecutionShape shape, long memoryMib) {
         return String.format(
                 Locale.ROOT,
                 """
@@ -155,7 +194,11 @@ public final class PlanCommand implements Callable<Integer> {
                 A request that is running on a worker when it stops takes about %.0f ms%s.%s""",
                 plan.slots(),
                 plan.replicas(),
-                memoryMib == 0 ? "" : "memory: " + memoryMib + "MiB\n",
+                (memoryMib == 0 ? "" : "memory: " + memoryMib + "MiB\n")
+                        + (shape.threadCount() == 1 ? "" : "threads: " + shape.threadCount() + "\n")
+                        + (shape.maxBatchSize() == 1
+                                ? ""
+                                : "batching: {max_batch_size: " + shape.maxBatchSize() + "}\n"),
                 plan.usableSlots(),
                 100 * plan.busySlots() / plan.usableSlots(),
                 plan.p99Nanos() / 1e6,

@@ -59,6 +59,17 @@ public final class DescribeCommand extends AdminCommand {
                 "loading_refusal_rate",
                 "fallback_rate"));
         lines.add(formatLine("Slots", "%s required, %s supplied", traffic, "required_slots", "supplied_slots"));
+        JsonNode execution = model.path("execution");
+        if (execution.isObject()) {
+            lines.add(formatLine(
+                    "Execution",
+                    "threads %s (%s replicas await a reload), max_batch_size %s, mean batch size %s",
+                    execution,
+                    "threads",
+                    "outdated_replicas",
+                    "max_batch_size",
+                    "mean_batch_size"));
+        }
         JsonNode service = model.path("service_time");
         if (service.isObject()) {
             lines.add(formatLine(

@@ -19,4 +19,29 @@ public record ReservePlan(
         int survivingSlots,
         long p99Nanos,
         long p99AfterFailureNanos,
-        long hedgedLatencyNanos) {}
+        long hedgedLatencyNanos) {
+    /** Converts a plan whose unit is the slots of one request to single slots. */
+    public ReservePlan multiplySlots(int threadCount) {
+        return new ReservePlan(
+                slots * threadCount,
+                replicas,
+                usableSlots * threadCount,
+                busySlots * threadCount,
+                survivingSlots * threadCount,
+                p99Nanos,
+                p99AfterFailureNanos,
+                hedgedLatencyNanos);
+    }
+
+    ReservePlan addLatency(long nanos) {
+        return new ReservePlan(
+                slots,
+                replicas,
+                usableSlots,
+                busySlots,
+                survivingSlots,
+                p99Nanos + nanos,
+                p99AfterFailureNanos + nanos,
+                hedgedLatencyNanos + nanos);
+    }
+}

@@ -43,6 +43,11 @@ public final class ServiceTimes {
         return 4.91 * (Math.pow(probability, 0.14) - Math.pow(1 - probability, 0.14));
     }
 
+    ServiceTimes multiplyBy(double factor) {
+        return new ServiceTimes(
+                Arrays.stream(sortedNanos).map(nanos -> nanos * factor).toArray());
+    }
+
     public double getMeanNanos() {
         return computeMean(nanos -> nanos);
     }

@@ -79,6 +79,12 @@ final class ModelDescriber {
                         model.getReserveSlots(),
                         roundValue(Replica.sumReservedSlots(pinned))),
                 traffic,
+                new ModelView.Execution(
+                        model.getShape().threadCount(),
+                        model.getShape().maxBatchSize(),
+                        roundValue(slots.getMeanBatchSize()),
+                        countReplicas(replica -> replica.isReady()
+                                && replica.getThreadCount() != model.getShape().threadCount())),
                 percentiles.isEmpty()
                         ? null
                         : new ModelView.ServiceTime(

@@ -19,6 +19,7 @@ public record ModelView(
         Replicas replicas,
         Reserve reserve,
         Traffic traffic,
+        Execution execution,
         @Nullable ServiceTime serviceTime,
         long peakMemoryBytes,
         List<Double> serviceSamplesMs,
@@ -48,6 +49,14 @@ public record ModelView(
             double serviceMillis,
             double requiredSlots,
             double suppliedSlots) {}
+
+    /**
+     * How the requests occupy slots.
+     *
+     * @param meanBatchSize the recent mean size of a request's batch
+     * @param outdatedReplicas the ready replicas that still run with an earlier value of {@code threads}
+     */
+    public record Execution(int threads, int maxBatchSize, double meanBatchSize, int outdatedReplicas) {}
 
     /** Percentiles of the latest sampled requests. */
     public record ServiceTime(double p50Millis, double p90Millis, double p99Millis, double maxMillis) {}

@@ -4,7 +4,6 @@ import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.DemandEstimator;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Occupancy;
-import com.dinvale.modelpool.core.placement.state.PlacementThresholds;
 import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.Comparator;
@@ -39,7 +38,7 @@ public record ZoneRisk(String model, String zone, int remainingReplicas, double 
         double rate = Math.min(
                 model.getDemand().getRate(DemandEstimator.Rate.OFFERED, state.getNanos()),
                 model.getPolicy().getQuotaRate());
-        double busySlots = roundSlots(rate * model.getSlots().getServiceNanos() / PlacementThresholds.SECOND);
+        double busySlots = roundSlots(model.computeBusySlots(rate));
         return pinned.stream()
                 .map(ZoneRisk::getZone)
                 .distinct()

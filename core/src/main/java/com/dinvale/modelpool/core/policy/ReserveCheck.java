@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.policy;
 
 import com.dinvale.modelpool.api.ByteSizes;
+import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -81,9 +82,11 @@ public final class ReserveCheck {
                 : model;
     }
 
-    /** Exclusive slots are whole ones. */
+    /** Exclusive slots come in multiples of the model's threads. */
     private static double getReservedSlots(ModelPolicy model) {
-        return model.getPriority() == Priority.CRITICAL ? Math.ceil(model.getReserveSlots()) : model.getReserveSlots();
+        return model.getPriority() == Priority.CRITICAL
+                ? ExecutionShape.fromPolicy(model).roundUpSlots(model.getReserveSlots())
+                : model.getReserveSlots();
     }
 
     private ModelPolicy getPrevious(ModelPolicy model) {
@@ -98,6 +101,7 @@ public final class ReserveCheck {
                 || model.getMemoryBytes() > previous.getMemoryBytes();
         boolean exclusiveSlotsRise = model.getPriority() == Priority.CRITICAL
                 && (previous.getPriority() != Priority.CRITICAL
+                        || model.getThreads() > Math.max(1, previous.getThreads())
                         || getReservedSlots(model) > getReservedSlots(previous));
         if (model.getReserveReplicas() == 0 || !(replicasRise || exclusiveSlotsRise)) {
             return;
@@ -115,14 +119,16 @@ public final class ReserveCheck {
         if (exclusiveSlotsRise) {
             long slotCount = -workers.stream()
                     .filter(worker -> worker.getMemoryBytes() >= model.getMemoryBytes())
-                    .mapToLong(worker -> -worker.getSlotCount())
+                    .mapToLong(
+                            worker -> (long) -ExecutionShape.fromPolicy(model).roundDownSlots(worker.getSlotCount()))
                     .sorted()
                     .limit(model.getReserveReplicas())
                     .sum();
             if (getReservedSlots(model) > slotCount) {
                 throw new CapacityException(path + "slots is " + ModelSchema.formatNumber(model.getReserveSlots())
                         + "; the limit is " + slotCount + ", the slots of the " + workerCount
-                        + " largest live workers, one for each of reserve.replicas");
+                        + " largest live workers, one for each of reserve.replicas"
+                        + (model.getThreads() > 1 ? ", in multiples of its " + model.getThreads() + " threads" : ""));
             }
         }
     }

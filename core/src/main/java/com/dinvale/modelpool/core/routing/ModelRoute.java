@@ -297,6 +297,7 @@ final class ModelRoute<P> {
                 ejectedCount,
                 occupancy.getCallCount(),
                 countWaitingCalls(),
-                servingQueue.admission.getConcurrencyLimit());
+                servingQueue.admission.getConcurrencyLimit(),
+                (int) Math.round(model.getMeanBatchSize()));
     }
 }

@@ -6,6 +6,7 @@ package com.dinvale.modelpool.core.routing;
  * @param activeCount admitted requests that have no reply yet
  * @param waitingCount those of them that wait at the gateway
  * @param concurrencyLimit the attempts in flight that the workers' CPU time allows; 0 if it allows any number
+ * @param batchSize the mean size of a recent request's batch, rounded
  */
 public record ModelSummary(
         String model,
@@ -14,4 +15,5 @@ public record ModelSummary(
         int ejectedReplicaCount,
         int activeCount,
         int waitingCount,
-        int concurrencyLimit) {}
+        int concurrencyLimit,
+        int batchSize) {}

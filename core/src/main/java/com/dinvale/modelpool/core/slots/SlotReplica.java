@@ -82,6 +82,31 @@ public final class SlotReplica<P> {
         return (long) ((double) serviceNanos * Math.max(1, batchSize / meanBatchSize));
     }
 
+    /** Returns the size of the largest batch that {@code attempt} can be in, if that starts at {@code startNanos}. */
+    private int computeMaxBatchSize(Attempt<P> attempt, long startNanos) {
+        double serviceCount = (double) attempt.getBatchLimitNanos(startNanos) / (double) Math.max(1, serviceNanos);
+        return serviceCount < 1 ? 1 : Math.clamp((long) (serviceCount * meanBatchSize), 1, executor.getMaxBatchSize());
+    }
+
+    /**
+     * Returns whether the deadline of {@code first} allows only a small batch, whose time would do the same to the attempts
+     * behind it. Small batches lengthen the queue, so the throughput would stay low for as long as the load lasts.
+     */
+    boolean causesSmallBatches(Attempt<P> first, long nowNanos) {
+        if (queue.size() < 2 || executor.getMaxBatchSize() == 1) {
+            return false;
+        }
+        int ownSize = computeMaxBatchSize(first, nowNanos);
+        int fullSize = Math.min(queue.size(), computeMaxBatchSize(queue.getLast(), nowNanos));
+        if (ownSize >= fullSize) {
+            return false;
+        }
+        Attempt<P> next = queue.stream().skip(ownSize).findFirst().orElseThrow();
+        return computeMaxBatchSize(next, nowNanos + estimateServiceNanos(ownSize)) < fullSize
+                && first.canShareBatch(next)
+                && executor.canJoin(first.input, next.input, ownSize + 1);
+    }
+
     /** Returns the sum, over all slots, of the time that {@code attemptCount} queued attempts are expected to take. */
     long estimateSlotNanos(int attemptCount) {
         return (long) ((double) serviceNanos * executor.getSlotsPerBatch() * attemptCount / meanBatchSize);

@@ -365,7 +365,8 @@ public final class SlotScheduler<P> {
         }
         boolean sharedSlot = hasSharedSlot(slotIndexes);
         Attempt<P> first = Objects.requireNonNull(replica.findQueuedAttempt(sharedSlot));
-        boolean expired = first.isExpired(scheduler.getNanos());
+        boolean expired =
+                first.isExpired(scheduler.getNanos()) || replica.causesSmallBatches(first, scheduler.getNanos());
         if (expired || first.isOutputBackedUp()) {
             stopAttempt(replica, first, expired ? Refused.Cause.EXPIRED : Refused.Cause.BUSY);
         } else {

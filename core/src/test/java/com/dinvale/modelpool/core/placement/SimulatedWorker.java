@@ -268,6 +268,11 @@ final class SimulatedWorker {
             }
 
             @Override
+            public int getSlotsPerBatch() {
+                return Math.max(1, model.getThreads());
+            }
+
+            @Override
             public void startProcess() {
                 if (pool.startRate > 0 && !takesSpare) {
                     pool.startingCount++;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.routing.VirtualPool.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,17 @@ class BatchRoutingTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"STANDARD", "CRITICAL"})
+    void shortDeadlineDoesNotCollapseTheBatchesOfAnOverload(Priority priority) {
+        addModel(priority, 32, 1, 8, 1);
+        pool.changeModel("model", model -> model.setDeadlineNanos(150 * MILLISECOND));
+        pool.workers.forEach(worker -> worker.processes.getFirst().rowNanos = MILLISECOND);
+        double capacity = 8 * 32 / 0.051;
+
+        assertThat(sendTraffic(2 * capacity).getGoodput(2, 4)).isGreaterThan(0.85 * capacity);
+    }
+
+    @ParameterizedTest
     @CsvSource({"STANDARD", "BULK", "CRITICAL"})
     void loadThatOnlyBatchesCanServeIsAdmitted(Priority priority) {
         addModel(priority, 16, 1, 4, 2);
@@ -62,6 +74,39 @@ class BatchRoutingTest {
         VirtualTraffic traffic = sendTraffic(0.7 * 50 * 16 * 8);
 
         assertThat(traffic.getLatencyMillis(0.999, 1, 3.5)).isLessThan(80);
+    }
+
+    @Test
+    void everySoundRequestHasItsOwnResultAmongCrashesAndCancellations() {
+        for (int seed = 0; seed < 40; seed++) {
+            VirtualPool seeded = new VirtualPool(2, true, seed);
+            seeded.addModel("model", seed % 2 == 0 ? Priority.STANDARD : Priority.BULK, 2000);
+            seeded.changeModel("model", model -> model.setMaxBatchSize(16));
+            // With one slot, no request runs beside one that crashes, unless they share a batch.
+            for (int count = 1 + seeded.random.nextInt(4); count > 0; count--) {
+                seeded.addWorker(1).addReplica("model", 0, 0, () -> 5 * MILLISECOND);
+            }
+            seeded.clock.advanceBy(MILLISECOND);
+            List<Request> sound = new ArrayList<>();
+            for (int burst = 0; burst < 20; burst++) {
+                for (int count = seeded.random.nextInt(30); count > 0; count--) {
+                    Request request = seeded.sendRequest(seeded.random.nextInt(2), "model");
+                    request.crashes = count == 7 && seeded.random.nextInt(3) == 0;
+                    if (seeded.random.nextInt(8) == 0 && request.call != null) {
+                        seeded.clock.schedule(seeded.random.nextLong(10 * MILLISECOND), request.call::cancel);
+                    } else if (!request.crashes) {
+                        sound.add(request);
+                    }
+                }
+                seeded.clock.advanceBy(seeded.random.nextLong(200 * MILLISECOND));
+            }
+            seeded.clock.advanceBy(3 * SECOND);
+
+            assertThat(sound)
+                    .as("seed %d", seed)
+                    .extracting(request -> request.getStatus() + " " + request.replyCount)
+                    .containsOnly("OK 1");
+        }
     }
 
     @Test

@@ -478,6 +478,10 @@ final class VirtualPool {
         private final LongSupplier serviceNanos;
         private final ExecutionShape shape;
         boolean joinable = true;
+
+        /** What each request after the first adds to the time of a batch. */
+        long rowNanos;
+
         Completed.Status status = Completed.Status.OK;
         int executionCount;
         int sharedExecutionCount;
@@ -552,7 +556,7 @@ final class VirtualPool {
             // A batch takes as long as its slowest request.
             long ownNanos =
                     inputs.stream().mapToLong(input -> input.serviceNanos).max().orElseThrow();
-            long nanos = ownNanos > 0 ? ownNanos : serviceNanos.getAsLong();
+            long nanos = ownNanos > 0 ? ownNanos : serviceNanos.getAsLong() + (inputs.size() - 1) * rowNanos;
             long requiredNanos = succeeds ? (long) (slowdown * nanos) : 100_000;
             Consumer<ExecutionTime> onEnd = time -> {
                 if (!crashes) {

@@ -59,6 +59,7 @@ record ModelMetric(String name, String type, String help, SeriesWriter writer) {
                     "concurrency_limit",
                     "Attempts in flight that the workers' CPU time allows; 0 for any number",
                     ModelSummary::concurrencyLimit),
+            createGauge("batch_size", "Mean size of a recent request's batch", ModelSummary::batchSize),
             createGauge("active_requests", "Admitted requests without a reply", ModelSummary::activeCount),
             createGauge("waiting_requests", "Requests that wait for a replica", ModelSummary::waitingCount));
 

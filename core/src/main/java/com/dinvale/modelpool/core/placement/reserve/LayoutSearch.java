@@ -296,7 +296,15 @@ final class LayoutSearch {
             long maxCount = getMaxCount(entry.reserve) + 1;
             if (releaseEntry(entry, maxCount, _ -> true, null, 0, rest)
                     || (entry.slots > SLOT_TOLERANCE
-                            && moveSlots(entry, entry.reserve.critical() ? 1 : entry.slots, maxCount, null, 0, rest))) {
+                            && moveSlots(
+                                    entry,
+                                    entry.reserve.critical()
+                                            ? entry.reserve.shape().threadCount()
+                                            : entry.slots,
+                                    maxCount,
+                                    null,
+                                    0,
+                                    rest))) {
                 return true;
             }
         }
@@ -412,7 +420,7 @@ final class LayoutSearch {
 
     private @Nullable Growth findGrowth(Goal goal, Shortfall missing, Node node) {
         Reserve reserve = goal.reserve();
-        double minSlots = reserve.critical() ? 1 : SLOT_TOLERANCE;
+        double minSlots = reserve.critical() ? reserve.shape().threadCount() : SLOT_TOLERANCE;
         Entry existing = node.findCountedEntry(reserve);
         if (existing != null) {
             return missing.replicaCount() > 0 || existing == goal.source()
@@ -425,7 +433,8 @@ final class LayoutSearch {
         }
         if (missing.replicaCount() > 0) {
             double slots = Math.max(0, missing.slots()) / missing.replicaCount();
-            return new Growth(goal, added, 0, reserve.critical() ? Math.ceil(slots) : slots, null);
+            return new Growth(
+                    goal, added, 0, reserve.critical() ? reserve.shape().roundUpSlots(slots) : slots, null);
         }
         if (layout.getEntries(reserve).size() < goal.maxCount()) {
             return new Growth(goal, added, minSlots, missing.slots(), null);
@@ -503,7 +512,11 @@ final class LayoutSearch {
             return 0;
         }
         double requiredSlots = growth.goal().reserve().critical() ? growth.minSlots() : growth.maxSlots();
-        return Math.min(entry.slots, entry.reserve.critical() ? 1 : requiredSlots - capacity.unreservedSlots());
+        return Math.min(
+                entry.slots,
+                entry.reserve.critical()
+                        ? entry.reserve.shape().threadCount()
+                        : requiredSlots - capacity.unreservedSlots());
     }
 
     /** Moves up to {@code slots} from {@code entry} to one other worker. */

@@ -93,7 +93,8 @@ final class Node {
                 sharedSlots,
                 unreservedSlots,
                 added.reserve.critical()
-                        ? Occupancy.limitExclusiveSlots(unreservedSlots, sharedSlots, needsSharedSlot)
+                        ? Occupancy.limitExclusiveSlots(
+                                added.reserve.shape(), unreservedSlots, sharedSlots, needsSharedSlot)
                         : Math.max(0, unreservedSlots));
     }
 }

@@ -65,15 +65,19 @@ final class ReleaseRules {
                 && !replica.getWorker().isAwaitingReport();
     }
 
-    /** After a change of priority, a reserve of the other kind is released and then planned again. */
+    /**
+     * After a change of priority, a reserve of the other kind is released and then planned again. So are, after a change of
+     * threads, the exclusive slots beyond a multiple of them.
+     */
     private static List<Action> releaseConvertedSlots(ClusterState state, ModelState model) {
         return state
                 .selectReplicas(
                         model,
-                        replica -> (model.isCritical() ? replica.getReservedShare() : replica.getExclusiveSlots()) > 0
+                        replica -> replica.getReservedSlots() > replica.getUsableReserve()
                                 && replica.getWorker().isAssignable())
                 .stream()
-                .<Action>map(replica -> new Action.Assign(replica, replica.getReplicaClass(), 0))
+                .<Action>map(
+                        replica -> new Action.Assign(replica, replica.getReplicaClass(), replica.getUsableReserve()))
                 .toList();
     }
 
@@ -175,7 +179,9 @@ final class ReleaseRules {
         holders.sort(Comparator.comparingDouble(replica -> -replica.getReservedSlots()));
         double evenSlots = model.getEvenReserveSlots();
         double[] floors = model.isCritical()
-                ? new double[] {Math.ceil(evenSlots), Math.floor(evenSlots), 0}
+                ? new double[] {
+                    model.getShape().roundUpSlots(evenSlots), model.getShape().roundDownSlots(evenSlots), 0
+                }
                 : new double[] {evenSlots, 0};
         Map<Replica, Double> slotsByReplica = new LinkedHashMap<>();
         for (double floor : floors) {

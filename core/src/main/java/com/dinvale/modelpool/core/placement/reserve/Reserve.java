@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.placement.reserve;
 
+import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.pool.WorkerLabels;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -15,6 +16,7 @@ import java.util.Map;
  *
  * @param version the version of a replica that restores the reserve
  * @param targetVersion the version of a successor in a rollout
+ * @param shape exclusive slots come in multiples of its threads
  */
 record Reserve(
         String name,
@@ -25,6 +27,7 @@ record Reserve(
         boolean critical,
         int replicaCount,
         double slots,
+        ExecutionShape shape,
         int maxReplicas,
         Map<String, String> workerSelector) {
 
@@ -54,6 +57,7 @@ record Reserve(
                 policy.getPriority() == Priority.CRITICAL,
                 ModelState.getReserveReplicas(policy),
                 ModelState.getReserveSlots(policy),
+                new ExecutionShape(1, ExecutionShape.fromPolicy(policy).threadCount()),
                 ModelState.getMaxReplicas(policy),
                 policy.getWorkerSelectorMap());
     }

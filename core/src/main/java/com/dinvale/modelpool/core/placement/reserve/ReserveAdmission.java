@@ -131,7 +131,9 @@ public final class ReserveAdmission {
                         .entrySet()
                         .containsAll(next.workerSelector().entrySet())
                 || next.maxReplicas() < previous.maxReplicas()
-                || (next.critical() && !previous.critical());
+                || (next.critical()
+                        && (!previous.critical()
+                                || next.shape().threadCount() > previous.shape().threadCount()));
     }
 
     /** Brings the model down to {@code max_replicas} as the {@link ReserveBalancer} would. Returns false if it cannot. */

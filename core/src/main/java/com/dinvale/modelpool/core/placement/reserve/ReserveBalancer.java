@@ -51,7 +51,11 @@ final class ReserveBalancer {
             if ((pinned.size() > model.getReserveReplicas()
                             || (mayMoveToZones(model)
                                     && (isSkewed(pinned, zones, _ -> 1)
-                                            || isSkewed(pinned, zones, Replica::getExclusiveSlots))))
+                                            || isSkewed(
+                                                    pinned,
+                                                    zones,
+                                                    replica -> (double) replica.getExclusiveSlots()
+                                                            / model.getShape().threadCount()))))
                     && !changingNames.contains(model.getName())
                     && Shortfall.computeForReserve(model, pinned).isCovered()
                     && pinned.stream()
@@ -143,8 +147,9 @@ final class ReserveBalancer {
         }
     }
 
-    /** Moves single slots between the model's replicas, from the zone with the most to one with at least two fewer. */
+    /** Moves the slots of one request at a time between the model's replicas, from the zone with the most to one that then has no more. */
     private void spreadExclusiveSlots(Reserve reserve) {
+        int step = reserve.shape().threadCount();
         while (reserve.critical()) {
             Map<String, Double> slots = sumByZone(reserve, entry -> entry.slots);
             Comparator<Entry> fewestFirst = Comparator.comparingDouble(
@@ -153,15 +158,15 @@ final class ReserveBalancer {
             Entry source = Collections.max(layout.getEntries(reserve), fewestFirst);
             double sourceSlots = slots.getOrDefault(source.getZone(), 0.0);
             Entry destination = layout.getEntries(reserve).stream()
-                    .filter(entry -> slots.getOrDefault(entry.getZone(), 0.0) + 1 < sourceSlots
-                            && entry.computeCapacity().spareSlots() >= 1)
+                    .filter(entry -> slots.getOrDefault(entry.getZone(), 0.0) + step < sourceSlots
+                            && entry.computeCapacity().spareSlots() >= step)
                     .min(fewestFirst)
                     .orElse(null);
             if (destination == null) {
                 return;
             }
-            layout.setSlots(destination, destination.slots + 1);
-            layout.setSlots(source, source.slots - 1);
+            layout.setSlots(destination, destination.slots + step);
+            layout.setSlots(source, source.slots - step);
         }
     }
 }

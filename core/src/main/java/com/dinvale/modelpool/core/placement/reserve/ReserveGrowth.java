@@ -111,7 +111,7 @@ final class ReserveGrowth {
         ready.removeIf(entry -> !entry.isReady());
         double slots =
                 Math.min(missingSlots, ready.size() * model.getEvenReserveSlots() - TargetLayout.sumSlots(ready));
-        addSlots(ready, reserve.critical() ? Math.floor(slots + SLOT_TOLERANCE) : slots);
+        addSlots(ready, reserve.critical() ? reserve.shape().roundDownSlots(slots + SLOT_TOLERANCE) : slots);
     }
 
     /**
@@ -138,7 +138,9 @@ final class ReserveGrowth {
                         .add(entry);
             }
         }
-        double increment = reserve.critical() ? 1 : Math.max(slots / Math.max(1, count), model.getEvenReserveSlots());
+        double increment = reserve.critical()
+                ? reserve.shape().threadCount()
+                : Math.max(slots / Math.max(1, count), model.getEvenReserveSlots());
         for (double missingSlots = slots; missingSlots > SLOT_TOLERANCE && !entriesByZone.isEmpty(); ) {
             Map.Entry<String, PriorityQueue<Entry>> zone = entriesByZone.entrySet().stream()
                     .min(Comparator.comparingDouble(other -> slotsByZone.getOrDefault(other.getKey(), 0.0)))

@@ -101,10 +101,12 @@ final class TargetLayout {
                 : state.mustMigrate(replica) || replica.isOverdue() || !reserve.allowsWorker(node.getWorker())
                         ? Entry.Role.MIGRATING
                         : successor ? Entry.Role.SUCCESSOR : Entry.Role.COUNTED;
-        // After a change of priority, the slots of the other kind are released.
+        // After a change of priority or threads, the slots that no longer suit the model are released.
         writeSlots(
                 new Entry(node, reserve, replica.getVersion(), replica.getArtifact(), role),
-                reserve.critical() ? replica.getExclusiveSlots() : replica.getReservedShare());
+                reserve.critical()
+                        ? reserve.shape().roundDownSlots(replica.getExclusiveSlots())
+                        : replica.getReservedShare());
     }
 
     /** Copies every worker. */

@@ -1,11 +1,9 @@
 package com.dinvale.modelpool.core.placement.rules;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.RESIDENCY;
-import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
-import com.dinvale.modelpool.core.placement.state.SlotEstimate;
 
 /** How many replicas a model could need, by its policy alone. */
 final class ReplicaTargets {
@@ -13,8 +11,9 @@ final class ReplicaTargets {
 
     /** Returns the replicas that traffic at the quota would need; 1 while the service time is unknown. */
     static int countQuotaReplicas(ClusterState state, ModelState model) {
-        double busySlots = model.getPolicy().getQuotaRate() * model.getSlots().getServiceNanos() / SECOND;
-        double sharedSlots = SlotEstimate.addHeadroom(busySlots) - (model.isCritical() ? model.getReserveSlots() : 0);
+        double busySlots = model.computeBusySlots(model.getPolicy().getQuotaRate());
+        double sharedSlots =
+                model.getSlots().addHeadroom(busySlots) - (model.isCritical() ? model.getReserveSlots() : 0);
         double limit = Math.min(model.getMaxReplicas(), state.getOccupancies().size());
         return (int) Math.min(
                 limit, Math.max(1, Math.ceil(sharedSlots / state.getRound().meanSharedSlots())));

@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEM
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.RESIDENCY;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
 
+import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -137,11 +138,20 @@ public final class ModelState {
                 .orElse(null);
     }
 
-    /** Exclusive slots are whole ones. */
+    /** Exclusive slots come in multiples of the model's threads. */
     public static double getReserveSlots(ModelPolicy policy) {
         return policy.getPriority() == Priority.CRITICAL
-                ? Math.ceil(policy.getReserveSlots() - SLOT_TOLERANCE)
+                ? ExecutionShape.fromPolicy(policy).roundUpSlots(policy.getReserveSlots() - SLOT_TOLERANCE)
                 : policy.getReserveSlots();
+    }
+
+    public ExecutionShape getShape() {
+        return ExecutionShape.fromPolicy(policy);
+    }
+
+    /** Returns the slots that {@code rate} requests per second keep busy; 0 if the service time is unknown. */
+    public double computeBusySlots(double rate) {
+        return rate * getShape().threadCount() * (double) slots.getServiceNanos() / PlacementThresholds.SECOND;
     }
 
     public double getReserveSlots() {

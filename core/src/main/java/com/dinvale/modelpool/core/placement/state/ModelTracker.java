@@ -59,6 +59,7 @@ public final class ModelTracker {
         model.getSlots()
                 .updateDemand(
                         model.hasTarget() ? rate : 0,
+                        model.getShape(),
                         model.isCritical() ? model.getReserveSlots() : 0,
                         state.getReplicas(model).size(),
                         nowNanos);

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.placement.state;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
 
+import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.policy.CacheCapacity;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
@@ -80,6 +81,7 @@ public final class Occupancy {
                 !model.isCritical()
                         ? unreserved
                         : limitExclusiveSlots(
+                                model.getShape(),
                                 unreserved,
                                 getSharedSlots(),
                                 hasReplica(other -> other.getModel() != model
@@ -88,10 +90,12 @@ public final class Occupancy {
     }
 
     /** Returns how many slots can become exclusive. {@code needsSharedSlot} keeps one for other models' pinned replicas. */
-    public static double limitExclusiveSlots(double unreservedSlots, double sharedSlots, boolean needsSharedSlot) {
+    public static double limitExclusiveSlots(
+            ExecutionShape shape, double unreservedSlots, double sharedSlots, boolean needsSharedSlot) {
         return Math.max(
                 0,
-                Math.min(Math.floor(unreservedSlots + SLOT_TOLERANCE / 1000), sharedSlots - (needsSharedSlot ? 1 : 0)));
+                shape.roundDownSlots(
+                        Math.min(unreservedSlots + SLOT_TOLERANCE / 1000, sharedSlots - (needsSharedSlot ? 1 : 0))));
     }
 
     /** Returns whether a replica of {@code model} fits beside the other replicas that pass {@code retained}. */
@@ -141,6 +145,11 @@ public final class Occupancy {
                 equalCount += order == 0 ? 1 : 0;
             }
         }
-        return Math.max(0, Math.max(available - equalSlots, available / equalCount));
+        // The slots beyond a multiple of its threads stay idle, unless there are too few for one request.
+        double usableSlots = model.getShape().roundDownSlots(sharedSlots);
+        return Math.clamp(
+                Math.max(available - equalSlots, available / equalCount),
+                0,
+                usableSlots > 0 ? usableSlots : Math.max(0, sharedSlots));
     }
 }

@@ -29,6 +29,7 @@ public final class Replica {
     private long readyNanos;
     private boolean retiring;
     private boolean reloadBlocked;
+    private int threadCount = 1;
     private long retiringSinceNanos;
     private boolean overdue;
 
@@ -104,6 +105,11 @@ public final class Replica {
     /** Returns the reserved slots that the worker has reported and will keep, or {@link #UNPINNED}. */
     public double getConfirmedSlots() {
         return Math.min(reservedSlots, Math.min(sentSlots, reportedSlots));
+    }
+
+    /** Returns the part of its reserved slots that suits the model's present priority and threads. */
+    public double getUsableReserve() {
+        return model.isCritical() ? model.getShape().roundDownSlots(getExclusiveSlots()) : getReservedShare();
     }
 
     public int getExclusiveSlots() {
@@ -197,6 +203,11 @@ public final class Replica {
         retiring = next;
     }
 
+    /** Returns the threads with which a ready replica was loaded. */
+    public int getThreadCount() {
+        return threadCount;
+    }
+
     /** Returns whether it runs with an earlier value of {@code threads}, and its worker has no room to load it again. */
     public boolean isReloadBlocked() {
         return reloadBlocked;
@@ -214,6 +225,7 @@ public final class Replica {
                 || state != status.getState()
                 || reloadBlocked != status.getReloadBlocked();
         reloadBlocked = status.getReloadBlocked();
+        threadCount = Math.max(1, status.getThreads());
         setReserve(status.getReplicaClass(), slots, status.getExclusiveSlots() > 0);
         sentSlots = isPinned() ? reservedSlots : UNPINNED;
         reportedSlots = sentSlots;

@@ -28,7 +28,9 @@ public record Shortfall(int replicaCount, double slots) {
         double missingPart = Math.max(0, slots) / Math.max(1, replicaCount);
         double evenPart = model.getEvenReserveSlots();
         return model.isCritical()
-                ? Math.max(Math.ceil(missingPart - SLOT_TOLERANCE), Math.floor(evenPart))
+                ? Math.max(
+                        model.getShape().roundUpSlots(missingPart - SLOT_TOLERANCE),
+                        model.getShape().roundDownSlots(evenPart))
                 : Math.max(missingPart, evenPart);
     }
 }

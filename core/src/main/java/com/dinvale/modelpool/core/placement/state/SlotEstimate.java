@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEM
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
+import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 
 /** The slots that one model's demand needs, and those that its replicas can get. */
@@ -11,6 +12,8 @@ public final class SlotEstimate {
     private DurationSamples serviceTimes = new DurationSamples();
     private long serviceNanos;
     private long serviceSampleNanos;
+    private int threadCount = 1;
+    private double meanBatchSize = 1;
     private double admittedRate;
     private double busySlots;
     private double sharedSlotsPerReplica;
@@ -36,11 +39,15 @@ public final class SlotEstimate {
     }
 
     /** Square-root staffing: the headroom that keeps queueing rare shrinks, relative to the load, as the load grows. */
-    public static double addHeadroom(double busySlots) {
-        return DEMAND.headroom() * busySlots + Math.sqrt(busySlots);
+    public double addHeadroom(double slots) {
+        return DEMAND.headroom() * slots + Math.sqrt(slots * threadCount);
     }
 
-    /** Returns the mean service time; 0 if unknown. */
+    public double getMeanBatchSize() {
+        return meanBatchSize;
+    }
+
+    /** Returns the mean service time, of which a batch's requests have equal parts; 0 if unknown. */
     public long getServiceNanos() {
         return serviceNanos;
     }
@@ -101,6 +108,7 @@ public final class SlotEstimate {
             serviceNanos += serviceNanos == 0
                     ? demand.getServiceNanos()
                     : (long) (differenceNanos * seconds / (differenceNanos > 0 ? DEMAND.serviceRiseSeconds() : 1));
+            meanBatchSize += (Math.max(1, demand.getBatchSize()) - meanBatchSize) * seconds;
             serviceSampleNanos = nowNanos;
         }
     }
@@ -115,9 +123,10 @@ public final class SlotEstimate {
         serviceNanos = serviceNanos == 0 ? nanos : serviceNanos;
     }
 
-    void updateDemand(double rate, double exclusiveSlots, int replicaCount, long nowNanos) {
+    void updateDemand(double rate, ExecutionShape shape, double exclusiveSlots, int replicaCount, long nowNanos) {
         admittedRate = rate;
-        busySlots = rate * (serviceNanos == 0 ? DEMAND.defaultServiceNanos() : serviceNanos) / SECOND;
+        threadCount = shape.threadCount();
+        busySlots = rate * threadCount * (serviceNanos == 0 ? DEMAND.defaultServiceNanos() : serviceNanos) / SECOND;
         sharedSlotsPerReplica = Math.max(0, busySlots - exclusiveSlots) / Math.max(1, replicaCount);
         if (nowNanos - periodStartNanos >= DEMAND.idleNanos() || rate == 0) {
             periodStartNanos = nowNanos;
