@@ -2,8 +2,8 @@
 """Times the load of a large synthetic model on one two-slot worker: from the store, and then from the worker's disk.
 
 Run it on two CPUs. A load lasts from the change of the pool until the gateway calls the model ready, and includes 3 s
-of load_ms. With "busy", a standard model saturates both slots. With "disk", the artifact is dropped from the page
-cache, as far as the worker lets it.
+of load_ms. With "busy", a standard model saturates both slots. With "memory", the worker has had time to keep a
+verified image. With "disk", it has none, because a third model is loading, and the file is not in the page cache.
 """
 
 import argparse
@@ -30,13 +30,16 @@ def set_page_cache(pool: Pool, role: str, resident: bool) -> None:
 
 def measure_loads(pool: Pool, size_mib: int) -> None:
     neighbour, large = pool.push_model("neighbour", 100, 0, 32), pool.push_model("large", 100, 3000, size_mib)
-    for source, client_count in [("store", 0), *((s, c) for s in ("cache", "disk") for c in (0, BUSY_CLIENT_COUNT))]:
-        pool.apply_models(neighbour)
+    endless = pool.push_model("endless", 100, 100_000, 2)
+    for source, client_count in [("store", 0), *((s, c) for s in ("memory", "disk") for c in (0, BUSY_CLIENT_COUNT))]:
+        others = [endless, neighbour] if source == "disk" else [neighbour]
+        pool.apply_models(*others)
+        time.sleep(1)
         set_page_cache(pool, "store", source == "store")
-        set_page_cache(pool, "worker", source == "cache")
+        set_page_cache(pool, "worker", source == "memory")
         with pool.saturate_slots("neighbour", client_count):
             time.sleep(SETTLE_SECONDS)
-            seconds = pool.apply_models(neighbour, large)
+            seconds = pool.apply_models(*others, large)
         print(f"{source} {'busy' if client_count else 'idle'} {seconds:.1f} s", end="; ", flush=True)
     print()
 

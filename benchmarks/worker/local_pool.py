@@ -80,7 +80,7 @@ class Pool:
         if status != 200:
             raise RuntimeError(f"PUT /v1/pool returned {status}")
         while self.send_request("gateway", "GET", f"/v2/models/{models[-1]['name']}/ready") != 200:
-            time.sleep(0.05)
+            time.sleep(0.02)
         return time.monotonic() - start_time
 
 

@@ -100,7 +100,7 @@ final class SimulatedPool {
     /** Process starts per second that the workers' shared CPUs allow; they slow one another down. 0 is unlimited. */
     double startRate;
 
-    /** Each worker begins with a spare process, which is not replaced. */
+    /** Each worker has a spare process, and replaces it after 15 s. */
     boolean hasSpareProcesses;
 
     /** A worker's loads and requests take up to this many times as long as the fastest one's. */

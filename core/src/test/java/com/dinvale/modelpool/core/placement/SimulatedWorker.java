@@ -38,6 +38,7 @@ final class SimulatedWorker {
     private static final long LINK_NANOS = 1_000_000;
     private static final long FETCH_TIMEOUT_NANOS = 10_000_000_000L;
     private static final long START_STEP_NANOS = 50_000_000;
+    private static final long SPARE_REPLACEMENT_NANOS = 15_000_000_000L;
     private static final long EXIT_NANOS = 20_000_000;
 
     /** What a model does with each request. */
@@ -72,6 +73,7 @@ final class SimulatedWorker {
     private final double slowdown;
     private int loadingCount;
     private boolean spareTaken;
+    private Runnable spareListener;
 
     /** Is added to every report. */
     private boolean shortOfCpu;
@@ -251,7 +253,13 @@ final class SimulatedWorker {
             ModelPolicy model, ApprovedArtifact artifact, boolean urgent, ReplicaHost.Events events) {
         pool.loadCount++;
         boolean takesSpare = urgent && pool.hasSpareProcesses && !spareTaken;
-        spareTaken |= takesSpare;
+        if (takesSpare) {
+            spareTaken = true;
+            scheduler.schedule(SPARE_REPLACEMENT_NANOS, () -> {
+                spareTaken = false;
+                spareListener.run();
+            });
+        }
         String digest = artifact.getDigest();
         pool.fetchingLoadCount += pool.getCachingWorkers(digest).contains(id) ? 0 : 1;
         ReplicaVersion version = ReplicaVersion.newBuilder()
@@ -375,6 +383,11 @@ final class SimulatedWorker {
                 ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
             return SimulatedWorker.this.createInstance(model, artifact, replicaClass != ReplicaClass.STANDBY, events);
         }
+
+        @Override
+        public void setSpareListener(Runnable listener) {
+ spareListener = listener;
+}
 
         @Override
         public boolean hasSpareProcess() {
