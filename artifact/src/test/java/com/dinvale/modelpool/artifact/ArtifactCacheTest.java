@@ -150,9 +150,9 @@ class ArtifactCacheTest {
 
         ApprovedArtifact large = fleet.pushArtifact(64 << 20, 2);
         ArtifactLease lease = worker.acquire(large, Priority.BULK);
-        TransferFleet.waitUntil(() -> Files.exists(worker.getCachedFile(large, ".partial")));
+        TransferFleet.waitUntil(() -> worker.findPartialFile().isPresent());
         worker.release(lease);
-        TransferFleet.waitUntil(() -> !Files.exists(worker.getCachedFile(large, ".partial")));
+        TransferFleet.waitUntil(() -> worker.findPartialFile().isEmpty());
         assertThat(worker.getCachedFile(large, "")).doesNotExist();
     }
 

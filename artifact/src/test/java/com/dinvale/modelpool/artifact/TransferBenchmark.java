@@ -166,14 +166,13 @@ public final class TransferBenchmark {
 
     /** Damages chunks as they are written, until the worker has noticed or finished. */
     private static void corruptWhileFetching(Worker worker, ApprovedArtifact artifact) {
-        Path partial = worker.getCachedFile(artifact, ".partial");
         try {
             do {
                 TransferFleet.corruptFile(
-                        Files.exists(partial) ? partial : worker.getCachedFile(artifact, ""),
+                        worker.findPartialFile().orElse(worker.getCachedFile(artifact, "")),
                         ChunkManifest.selectChunkBytes(artifact.getSizeBytes()));
                 Thread.sleep(2);
-            } while (Files.exists(partial) && worker.readCounter("corrupt.files") == 0);
+            } while (worker.findPartialFile().isPresent() && worker.readCounter("corrupt.files") == 0);
         } catch (UncheckedIOException | InterruptedException e) {
             // The worker has renamed or deleted the file.
         }

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.transport.*;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.util.internal.ThreadExecutorMap;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -18,10 +19,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.*;
 import java.util.*;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.*;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A store, a tracker and workers' artifact services in one process, on real sockets and files. */
 public final class TransferFleet implements AutoCloseable {
@@ -129,6 +133,14 @@ public final class TransferFleet implements AutoCloseable {
     }
 
     /** Overwrites 8 bytes at every multiple of {@code stride}. */
+    static String readLink(Path link) {
+        try {
+            return Files.readSymbolicLink(link).toString();
+        } catch (IOException e) {
+            return "";
+        }
+    }
+
     static void corruptFile(Path file, long stride) {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             for (long offset = 0; offset + 8 <= channel.size(); offset += stride) {
@@ -289,6 +301,15 @@ public final class TransferFleet implements AutoCloseable {
 
         void release(ArtifactLease lease) {
             runOnLoop(lease::release);
+        }
+
+        /** Returns the file of a running fetch, which may have no name. */
+        Optional<Path> findPartialFile() {
+            String directory = node.dataDirectory().resolve("artifacts/v1") + "/";
+            return Stream.of(new File("/proc/self/fd").listFiles())
+                    .map(File::toPath)
+                    .filter(link -> readLink(link).matches(Pattern.quote(directory) + "(#.*|.*\\.partial)"))
+                    .findFirst();
         }
 
         Path getCachedFile(ApprovedArtifact artifact, String suffix) {

@@ -66,7 +66,7 @@ class VerifiedImageTest {
     private VerifiedImage loadLeasedImage(Path file) throws IOException {
         assumeTrue(
                 System.getProperty("user.name").equals("root")
-                        && Files.getFileStore(file).type().equals("ext4"),
+                        && Files.getFileStore(file.getParent()).type().equals("ext4"),
                 "locking the file needs CAP_IPC_LOCK and a local file system");
         VerifiedImage image = worker.loadImage(lease);
         assertThat(Files.isSameFile(image.path(), file)).isTrue();
@@ -122,6 +122,24 @@ class VerifiedImageTest {
     }
 
     @Test
+    void loadKeepsTheFileThatItsFetchHasWritten() throws IOException {
+        artifact = fleet.pushArtifact(LARGE_BYTES, 1);
+        lease = worker.acquire(artifact, Priority.BULK);
+        Path file = worker.getCachedFile(artifact, "");
+
+        VerifiedImage image = loadLeasedImage(file);
+
+        assertApproved(image);
+        assertThat(TransferFleet.readLink(image.path()))
+                .as("opened before it had a name")
+                .endsWith("(deleted)");
+        CompletableFuture<Void> write = CompletableFuture.runAsync(() -> TransferFleet.corruptFile(file, 1 << 20));
+        TransferFleet.waitUntil(() -> !image.unchanged().getAsBoolean());
+        worker.release(lease);
+        write.join();
+    }
+
+    @Test
     void writerOfALeasedFileIsReportedAndWaitsForTheRelease() throws IOException {
         Path file = fetchFile(LARGE_BYTES);
         VerifiedImage image = loadLeasedImage(file);
@@ -154,11 +172,11 @@ class VerifiedImageTest {
         fetchFile(sizeBytes);
         Path image = worker.loadImage(lease).path();
         String hex = Digests.getHex(artifact.getDigest());
-        assertThat(readLink(image)).contains(hex);
+        assertThat(TransferFleet.readLink(image)).contains(hex);
 
         worker.release(lease);
 
-        TransferFleet.waitUntil(() -> !readLink(image).contains(hex));
+        TransferFleet.waitUntil(() -> !TransferFleet.readLink(image).contains(hex));
         assertThat(readMappedBytes(artifact, "Locked")).isZero();
     }
 
@@ -224,7 +242,8 @@ class VerifiedImageTest {
 
     /** Sums a field of {@code smaps} over this test's mappings of the cached file. */
     private long readMappedBytes(ApprovedArtifact mapped, String field) {
-        String file = Pattern.quote(worker.getCachedFile(mapped, "").toString());
+        // A file that was mapped during its fetch appears under its inode number.
+        String file = Pattern.quote(worker.getCachedFile(mapped, "").getParent().toString());
         try {
             return Pattern.compile("(?s)" + file + ".*?\n" + field + ": +(\\d+) kB")
                     .matcher(Files.readString(Path.of("/proc/self/smaps")))
@@ -233,14 +252,6 @@ class VerifiedImageTest {
                     .sum();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    private static String readLink(Path link) {
-        try {
-            return Files.readSymbolicLink(link).toString();
-        } catch (IOException e) {
-            return "";
         }
     }
 }

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -22,7 +21,6 @@ final class BlockReader implements Closeable {
     /** Several readers take turns, which defeats the kernel's own read-ahead. */
     private static final long READ_AHEAD_BYTES = 16 << 20;
 
-    private static final int O_CLOEXEC = 0x80000;
     private static final int POSIX_FADV_WILLNEED = 3;
     private static final int POSIX_FADV_DONTNEED = 4;
     private static final MemorySegment FADVISE = Libc.findFunction("posix_fadvise");
@@ -36,14 +34,7 @@ final class BlockReader implements Closeable {
     BlockReader(Path file, long sizeBytes) throws IOException {
         this.sizeBytes = sizeBytes;
         channel = FileChannel.open(file);
-        try (Arena arena = Arena.ofConfined()) {
-            descriptor = Libc.callFunction(
-                    Libc.findFunction("open"),
-                    arena.allocateFrom(file.toString()).address(),
-                    O_CLOEXEC,
-                    0,
-                    0);
-        }
+        descriptor = Descriptors.openFile(file, 0);
     }
 
     /** Returns the block at {@code offset}, or the rest of the file. */
@@ -60,7 +51,7 @@ final class BlockReader implements Closeable {
 
     @Override
     public void close() throws IOException {
-        Libc.callFunction(Libc.findFunction("close"), descriptor, 0, 0, 0);
+        Descriptors.closeDescriptor(descriptor);
         channel.close();
     }
 }

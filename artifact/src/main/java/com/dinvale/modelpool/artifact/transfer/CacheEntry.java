@@ -16,12 +16,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One artifact on a worker's disk: {@code HEX.partial} while it is fetched, then {@code HEX} and {@code HEX.manifest}.
+ * One artifact on a worker's disk: {@code HEX.partial} or, if it is large, a file without a name while it is fetched, then {@code HEX} and {@code HEX.manifest}.
  * Nothing is fsynced, because every chunk that is read from the file is verified before its use. Confined to the transfer loop.
  */
 final class CacheEntry {
@@ -38,9 +39,13 @@ final class CacheEntry {
         void onDiscarded();
     }
 
-    /** Receives each verified chunk of a fetch. It must retain {@code data} to use it after the call. */
+    /** Follows a fetch, which writes only verified chunks. */
     interface ChunkListener {
+        /** The chunk has been written. The receiver must retain {@code data} to use it after the call. */
         void onChunk(ChunkManifest manifest, int index, ByteBuf data);
+
+        /** The file is whole and no longer open for writing. One without a name gets that next. */
+        default void onFileWritten() {}
     }
 
     private final String digest;
@@ -52,6 +57,7 @@ final class CacheEntry {
     private final List<Subscriber> subscribers = new ArrayList<>();
     private @Nullable ChunkManifest manifest;
     private @Nullable ChunkWriter writer;
+    private @Nullable UnnamedFile unnamedFile;
     private ChunkListener chunkListener = (approved, index, data) -> {};
     private boolean complete;
     private boolean damaged;
@@ -75,7 +81,16 @@ final class CacheEntry {
     }
 
     Path getFile() {
-        return complete ? file : partialFile;
+        return complete ? file : unnamedFile != null ? unnamedFile.getPath() : partialFile;
+    }
+
+    Path getDirectory() {
+        return Objects.requireNonNull(file.getParent());
+    }
+
+    /** Returns whether only the fetch can write to the file. */
+    boolean isUnnamed() {
+        return unnamedFile != null;
     }
 
     boolean isComplete() {
@@ -136,7 +151,10 @@ final class CacheEntry {
     }
 
     void startWriting(ChunkManifest approved, PagePrefaulter prefaulter) throws IOException {
-        writer = new ChunkWriter(partialFile, approved, prefaulter);
+        closeUnnamedFile();
+        unnamedFile = sizeBytes >= MappedFile.MIN_BYTES ? UnnamedFile.tryCreate(getDirectory(), sizeBytes) : null;
+        writer = new ChunkWriter(
+                unnamedFile != null ? unnamedFile.getPath() : Files.createFile(partialFile), approved, prefaulter);
         manifest = approved;
         List.copyOf(subscribers).forEach(subscriber -> subscriber.onManifest(approved));
     }
@@ -154,13 +172,26 @@ final class CacheEntry {
         if (!writtenChunks.get(index) && writtenChunks.cardinality() + 1 == manifest.getChunkCount()) {
             Files.write(manifestFile, manifest.copyEncoded());
             closeWriter();
-            Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+            chunkListener.onFileWritten();
+            if (unnamedFile != null) {
+                unnamedFile.linkTo(file);
+                closeUnnamedFile();
+            } else {
+                Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+            }
             complete = true;
         }
         writtenChunks.set(index);
         List<Subscriber> current = List.copyOf(subscribers);
         for (int position = 0; position < current.size(); position++) {
             current.get(position).onChunk(index, !fromStore || complete || position == index / 2 % current.size());
+        }
+    }
+
+    private void closeUnnamedFile() {
+        if (unnamedFile != null) {
+            unnamedFile.close();
+            unnamedFile = null;
         }
     }
 
@@ -192,6 +223,7 @@ final class CacheEntry {
 
     void deleteFiles() {
         markDamaged();
+        closeUnnamedFile();
         try {
             closeWriter();
             for (Path path : List.of(file, partialFile, manifestFile)) {

@@ -1,7 +1,7 @@
 package com.dinvale.modelpool.artifact.transfer;
 
 import static com.dinvale.modelpool.artifact.transfer.PagePrefaulter.HUGE_PAGE_BYTES;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.dinvale.modelpool.artifact.ChunkManifest;
@@ -24,7 +24,7 @@ final class ChunkWriter implements AutoCloseable {
     private final BitSet allocatedChunks = new BitSet();
 
     ChunkWriter(Path path, ChunkManifest manifest, PagePrefaulter prefaulter) throws IOException {
-        file = FileChannel.open(path, CREATE_NEW, WRITE);
+        file = FileChannel.open(path, CREATE, WRITE);
         this.manifest = manifest;
         this.prefaulter = prefaulter;
     }

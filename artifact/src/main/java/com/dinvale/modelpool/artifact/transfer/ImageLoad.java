@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Provides the image of an artifact, from which a model process loads. A large cached file is leased and verified in
  * place if possible. Otherwise the image is a sealed copy in memory, to which each chunk is written from the buffer in
- * which it was verified. Either way, a change of the cached file cannot reach a model. Confined to the transfer loop.
+ * which it was verified. Either way, a change of the cached file cannot reach a model, and a fetched chunk is not hashed again. Confined to the transfer loop.
  */
 final class ImageLoad {
     /** Four threads hash about 5 GB/s, which is more than a disk delivers. */
@@ -56,6 +56,11 @@ final class ImageLoad {
     private final AtomicLong residentBytes = new AtomicLong();
     private CompletableFuture<?> pendingWork = CompletableFuture.completedFuture(null);
     private volatile @Nullable LeasedFile leasedFile;
+    private volatile @Nullable VerifiedImage verifiedImage;
+
+    /** The entry whose file was mapped while it was fetched, or could not be. */
+    private @Nullable CacheEntry mappedEntry;
+
     private boolean reading;
 
     private interface BlockVisitor {
@@ -102,20 +107,52 @@ final class ImageLoad {
         threads.allowCoreThreadTimeOut(true);
     }
 
-    /** Takes a chunk that a fetch has verified. For a large file, hashing it again costs less than the copy. */
-    void offerChunk(ChunkManifest manifest, int index, ByteBuf data) {
-        if (isMappable() || backlog.get() >= MAX_BACKLOG_CHUNKS || result.isDone()) {
+    /** Takes a chunk that a fetch has verified and written to {@code entry}, so that it need not be hashed again. */
+    void offerChunk(CacheEntry entry, ChunkManifest manifest, int index, ByteBuf data) {
+        if (backlog.get() >= MAX_BACKLOG_CHUNKS || result.isDone()) {
+            return;
+        }
+        if (entry.isUnnamed() && !entry.equals(mappedEntry) && leasedFile == null && !reading) {
+            mappedEntry = entry;
+            leasedFile = LeasedFile.tryMap(entry.getFile(), entry.getDirectory());
+        }
+        LeasedFile mapped = entry.equals(mappedEntry) ? leasedFile : null;
+        if (isMappable() && mapped == null) {
+            // Hashing a large file again costs less than a copy in new memory.
             return;
         }
         backlog.incrementAndGet();
         ByteBuf retained = data.retainedDuplicate();
-        CompletableFuture<?> write = CompletableFuture.runAsync(() -> writeChunk(manifest, index, retained), threads)
-                // A chunk whose write has failed is written again by copyBlocks, which reports the cause.
+        Runnable work = mapped == null
+                ? () -> writeChunk(manifest, index, retained)
+                : () -> compareChunk(mapped, manifest, index, retained);
+        CompletableFuture<?> write = CompletableFuture.runAsync(work, threads)
+                // A chunk that has failed here is read from the file, which reports the cause.
                 .handle((unused, cause) -> {
                     retained.release();
                     return backlog.decrementAndGet();
                 });
         pendingWork = CompletableFuture.allOf(pendingWork, write);
+    }
+
+    /** Locks the chunk's pages. They may have come from the disk since their write, so they are compared once. */
+    private void compareChunk(LeasedFile mapped, ChunkManifest manifest, int index, ByteBuf data) {
+        MemorySegment pages = mapped.getMapping().mapBytes(manifest.getChunkOffset(index), data.readableBytes());
+        if (pages.mismatch(MemorySegment.ofBuffer(data.nioBuffer())) < 0) {
+            recordChunk(mapped.getVerifiedChunks(), manifest, index);
+        }
+    }
+
+    private void recordChunk(Set<Integer> chunks, ChunkManifest manifest, int index) {
+        residentBytes.addAndGet(chunks.add(index) ? manifest.getChunkLength(index) : 0);
+    }
+
+    /** The fetch has closed the file of {@code entry}, which has no name yet. From here on, the lease reveals any writer. */
+    void onFileWritten(CacheEntry entry) {
+        LeasedFile mapped = leasedFile;
+        if (mapped != null && entry.equals(mappedEntry)) {
+            mapped.acquireLease();
+        }
     }
 
     /**
@@ -163,19 +200,36 @@ final class ImageLoad {
     }
 
     private CompletableFuture<VerifiedImage> verifyFile(Path file, ChunkManifest manifest) {
-        LeasedFile verified = leasedFile;
-        if (verified != null) {
+        VerifiedImage earlier = verifiedImage;
+        if (earlier != null) {
             // An earlier read has succeeded since this one was queued.
-            return CompletableFuture.completedFuture(verified.toImage());
+            return CompletableFuture.completedFuture(earlier);
         }
-        LeasedFile leased = isMappable() ? LeasedFile.tryAcquire(file) : null;
-        leasedFile = leased;
+        LeasedFile leased = isMappable() ? leaseFile(file) : null;
         AtomicInteger nextIndex = new AtomicInteger();
-        if (leased == null) {
-            return runReaders(() -> copyBlocks(file, manifest, nextIndex)).thenApply(unused -> sealCopy());
+        return runReaders(
+                        leased == null
+                                ? () -> copyBlocks(file, manifest, nextIndex)
+                                : () -> verifyMapping(leased, manifest, nextIndex))
+                .thenApply(unused -> verifiedImage = leased == null ? sealCopy() : leased.toImage());
+    }
+
+    /** Keeps the fetched file with its verified chunks, if its lease is unbroken. */
+    private @Nullable LeasedFile leaseFile(Path file) {
+        LeasedFile leased = leasedFile;
+        if (leased != null && leased.holdsLease()) {
+            return leased;
         }
-        return runReaders(() -> verifyMapping(leased.getMapping(), manifest, nextIndex))
-                .thenApply(unused -> leased.toImage());
+        releaseLeasedFile();
+        leased = LeasedFile.tryMap(file, file);
+        leasedFile = leased;
+        if (leased != null) {
+            leased.acquireLease();
+            if (!leased.holdsLease()) {
+                releaseLeasedFile();
+            }
+        }
+        return leasedFile;
     }
 
     private boolean isMappable() {
@@ -188,13 +242,15 @@ final class ImageLoad {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private void verifyMapping(MappedFile mapping, ChunkManifest manifest, AtomicInteger nextIndex) {
+    private void verifyMapping(LeasedFile leased, ChunkManifest manifest, AtomicInteger nextIndex) {
         try {
-            requireApprovedSize(mapping.getSizeBytes());
-            visitBlocks(manifest, nextIndex, (firstIndex, endIndex) -> {
-                MemorySegment block = mapping.mapBlock(manifest.getChunkOffset(firstIndex));
+            requireApprovedSize(leased.getMapping().getSizeBytes());
+            visitBlocks(manifest, nextIndex, leased.getVerifiedChunks(), (firstIndex, endIndex) -> {
+                long offset = manifest.getChunkOffset(firstIndex);
+                MemorySegment block = leased.getMapping().mapBytes(offset, manifest.getChunkOffset(endIndex) - offset);
                 verifyBlock(manifest, firstIndex, endIndex, block.asByteBuffer());
-                residentBytes.addAndGet(block.byteSize());
+                IntStream.range(firstIndex, endIndex)
+                        .forEach(index -> recordChunk(leased.getVerifiedChunks(), manifest, index));
             });
         } catch (IOException | InternalError e) {
             throw new DamageException(e.toString());
@@ -205,11 +261,11 @@ final class ImageLoad {
     private void copyBlocks(Path file, ChunkManifest manifest, AtomicInteger nextIndex) {
         try (BlockReader source = new BlockReader(file, artifact.getSizeBytes())) {
             requireApprovedSize(Files.size(file));
-            visitBlocks(manifest, nextIndex, (firstIndex, endIndex) -> {
-                if (!IntStream.range(firstIndex, endIndex).allMatch(writtenChunks::contains)) {
-                    copyBlock(source, manifest, firstIndex, endIndex);
-                }
-            });
+            visitBlocks(
+                    manifest,
+                    nextIndex,
+                    writtenChunks,
+                    (firstIndex, endIndex) -> copyBlock(source, manifest, firstIndex, endIndex));
         } catch (IOException e) {
             throw new DamageException(e.toString());
         }
@@ -222,12 +278,17 @@ final class ImageLoad {
     }
 
     /** Takes blocks from the readers' shared {@code nextIndex} until none is left, or the load has ended. */
-    private void visitBlocks(ChunkManifest manifest, AtomicInteger nextIndex, BlockVisitor visitor) throws IOException {
+    private void visitBlocks(
+            ChunkManifest manifest, AtomicInteger nextIndex, Set<Integer> verifiedChunks, BlockVisitor visitor)
+            throws IOException {
         int chunksPerBlock = BlockReader.BLOCK_BYTES / manifest.getChunkBytes();
         for (int index = nextIndex.getAndAdd(chunksPerBlock);
                 index < manifest.getChunkCount() && !result.isDone();
                 index = nextIndex.getAndAdd(chunksPerBlock)) {
-            visitor.visitBlock(index, Math.min(index + chunksPerBlock, manifest.getChunkCount()));
+            int endIndex = Math.min(index + chunksPerBlock, manifest.getChunkCount());
+            if (!IntStream.range(index, endIndex).allMatch(verifiedChunks::contains)) {
+                visitor.visitBlock(index, endIndex);
+            }
         }
     }
 
@@ -257,7 +318,7 @@ final class ImageLoad {
     private void writeChunk(ChunkManifest manifest, int index, ByteBuf data) {
         try {
             copy.writeBytes(data.nioBuffer(), manifest.getChunkOffset(index));
-            residentBytes.addAndGet(writtenChunks.add(index) ? manifest.getChunkLength(index) : 0);
+            recordChunk(writtenChunks, manifest, index);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -326,6 +387,7 @@ final class ImageLoad {
         leasedFile = null;
         if (leased != null) {
             leased.close();
+            residentBytes.set(0);
         }
     }
 }

@@ -3,11 +3,11 @@ package com.dinvale.modelpool.artifact.transfer;
 import com.dinvale.modelpool.api.Libc;
 import com.dinvale.modelpool.artifact.VerifiedImage;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,6 @@ final class LeasedFile implements AutoCloseable {
     /** Elsewhere a file can change without an open that the lease sees: on a server, or below an overlay. */
     private static final Set<String> LOCAL_FILE_SYSTEMS = Set.of("ext4", "xfs", "btrfs");
 
-    private static final int O_CLOEXEC = 0x80000;
     private static final int F_SETSIG = 10;
     private static final int F_SETLEASE = 1024;
     private static final int F_GETLEASE = 1025;
@@ -31,6 +30,7 @@ final class LeasedFile implements AutoCloseable {
 
     private final int descriptor;
     private final MappedFile mapping;
+    private final Set<Integer> verifiedChunks = ConcurrentHashMap.newKeySet();
     private boolean closed;
 
     private LeasedFile(int descriptor, MappedFile mapping) {
@@ -38,22 +38,12 @@ final class LeasedFile implements AutoCloseable {
         this.mapping = mapping;
     }
 
-    /** Returns null if the file is open for writing, or if its file system or the process's limits do not allow this. */
-    static @Nullable LeasedFile tryAcquire(Path file) {
-        int descriptor;
-        try (Arena arena = Arena.ofConfined()) {
-            descriptor = Libc.callFunction(
-                    Libc.findFunction("open"),
-                    arena.allocateFrom(file.toString()).address(),
-                    O_CLOEXEC,
-                    0,
-                    0);
-        }
+    /** Maps the file, still without a lease. Returns null if its file system or the process's limits do not allow this. */
+    static @Nullable LeasedFile tryMap(Path file, Path directory) {
+        int descriptor = Descriptors.openFile(file, 0);
         try {
-            if (Libc.callFunction(FCNTL, descriptor, F_SETSIG, SIGURG, 0) == 0
-                    && Libc.callFunction(FCNTL, descriptor, F_SETLEASE, F_RDLCK, 0) == 0
-                    && LOCAL_FILE_SYSTEMS.contains(Files.getFileStore(file).type())) {
-                MappedFile mapping = new MappedFile(getPath(descriptor));
+            if (LOCAL_FILE_SYSTEMS.contains(Files.getFileStore(directory).type())) {
+                MappedFile mapping = new MappedFile(Descriptors.getPath(descriptor));
                 if (mapping.lockPages()) {
                     return new LeasedFile(descriptor, mapping);
                 }
@@ -62,13 +52,20 @@ final class LeasedFile implements AutoCloseable {
         } catch (IOException expected) {
             // The copy reports what is wrong with the file.
         }
-        closeDescriptor(descriptor);
+        Descriptors.closeDescriptor(descriptor);
         return null;
     }
 
-    /** Names the leased inode, even after another file has taken its name in the cache. */
-    private static Path getPath(int descriptor) {
-        return Path.of("/proc/" + ProcessHandle.current().pid() + "/fd/" + descriptor);
+    /** Has no effect if the file is open for writing. Called once, before any chunk is verified or the file has a name. */
+    synchronized void acquireLease() {
+        if (!closed && Libc.callFunction(FCNTL, descriptor, F_SETSIG, SIGURG, 0) == 0) {
+            Libc.callFunction(FCNTL, descriptor, F_SETLEASE, F_RDLCK, 0);
+        }
+    }
+
+    /** Returns the chunks that are locked in memory and known to be the approved ones. */
+    Set<Integer> getVerifiedChunks() {
+        return verifiedChunks;
     }
 
     MappedFile getMapping() {
@@ -77,11 +74,11 @@ final class LeasedFile implements AutoCloseable {
 
     /** The caller has verified the whole mapping. */
     VerifiedImage toImage() {
-        return new VerifiedImage(getPath(descriptor), this::holdsLease);
+        return new VerifiedImage(Descriptors.getPath(descriptor), this::holdsLease);
     }
 
     /** Returns false from the moment at which a writer begins to wait. */
-    private synchronized boolean holdsLease() {
+    synchronized boolean holdsLease() {
         return !closed && Libc.callFunction(FCNTL, descriptor, F_GETLEASE, 0, 0) == F_RDLCK;
     }
 
@@ -91,10 +88,6 @@ final class LeasedFile implements AutoCloseable {
             closed = true;
         }
         mapping.close();
-        closeDescriptor(descriptor);
-    }
-
-    private static void closeDescriptor(int descriptor) {
-        Libc.callFunction(Libc.findFunction("close"), descriptor, 0, 0, 0);
+        Descriptors.closeDescriptor(descriptor);
     }
 }

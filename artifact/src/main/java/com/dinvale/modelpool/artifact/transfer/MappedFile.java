@@ -38,12 +38,9 @@ final class MappedFile implements AutoCloseable {
                 == 0;
     }
 
-    /**
-     * Returns the block at {@code offset}, or the rest of the file. An access throws an
-     * {@link InternalError} if the disk cannot supply them.
-     */
-    MemorySegment mapBlock(long offset) {
-        MemorySegment block = content.asSlice(offset, Math.min(BlockReader.BLOCK_BYTES, content.byteSize() - offset));
+    /** An access to the result throws an {@link InternalError} if the disk cannot supply its bytes. */
+    MemorySegment mapBytes(long offset, long byteCount) {
+        MemorySegment block = content.asSlice(offset, byteCount);
         // A page fault in Java code would delay safepoints for the duration of the read.
         Libc.callFunction(MADVISE, block.address(), block.byteSize(), MADV_POPULATE_READ, 0);
         return block;

@@ -35,11 +35,11 @@ final class MemoryFile implements Closeable {
         if (descriptor < 0) {
             throw new IOException("memfd_create failed");
         }
-        path = Path.of("/proc/" + ProcessHandle.current().pid() + "/fd/" + descriptor);
+        path = Descriptors.getPath(descriptor);
         try {
             channel = FileChannel.open(path, WRITE);
         } catch (IOException e) {
-            closeDescriptor();
+            Descriptors.closeDescriptor(descriptor);
             throw e;
         }
     }
@@ -66,11 +66,7 @@ final class MemoryFile implements Closeable {
     public synchronized void close() throws IOException {
         if (channel.isOpen()) {
             channel.close();
-            closeDescriptor();
+            Descriptors.closeDescriptor(descriptor);
         }
-    }
-
-    private void closeDescriptor() {
-        Libc.callFunction(Libc.findFunction("close"), descriptor, 0, 0, 0);
     }
 }

@@ -95,7 +95,14 @@ final class ResidentImages {
         }
         ImageLoad image = imagesByEntry.get(entry);
         if (image != null) {
-            image.offerChunk(manifest, index, data);
+            image.offerChunk(entry, manifest, index, data);
+        }
+    }
+
+    void onFileWritten(CacheEntry entry) {
+        ImageLoad image = imagesByEntry.get(entry);
+        if (image != null) {
+            image.onFileWritten(entry);
         }
     }
 
@@ -127,7 +134,7 @@ final class ResidentImages {
                 readImage(entry);
             }
         }
-        boolean leased = imagesByEntry.values().stream().anyMatch(ImageLoad::isLeased);
+        boolean leased = imagesByEntry.values().stream().anyMatch(image -> image.isLeased() && image.isDone());
         if (leased && leaseCheck == null) {
             leaseCheck = loop.schedule(LEASE_CHECK_NANOS, () -> {
                 leaseCheck = null;

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.artifact.transfer;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.artifact.TransferSettings;
 import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.core.transfer.CpuBudget;
@@ -10,6 +11,7 @@ import com.dinvale.modelpool.core.transfer.FetchPriority;
 import com.dinvale.modelpool.transport.*;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
@@ -354,9 +356,18 @@ public final class TransferEngine {
             }
             entry.setPrefetched(priority == FetchPriority.PREFETCH);
             updateResidentImages();
-            entry.setChunkListener((manifest, index, data) -> {
-                images.values().forEach(load -> load.offerChunk(manifest, index, data));
-                residentImages.offerChunk(entry, manifest, index, data);
+            entry.setChunkListener(new CacheEntry.ChunkListener() {
+                @Override
+                public void onChunk(ChunkManifest manifest, int index, ByteBuf data) {
+                    images.values().forEach(load -> load.offerChunk(entry, manifest, index, data));
+                    residentImages.offerChunk(entry, manifest, index, data);
+                }
+
+                @Override
+                public void onFileWritten() {
+                    images.values().forEach(load -> load.onFileWritten(entry));
+                    residentImages.onFileWritten(entry);
+                }
             });
             fetch = new Fetch(downloader, artifact, priority, entry, failure -> {
                 fetch = null;

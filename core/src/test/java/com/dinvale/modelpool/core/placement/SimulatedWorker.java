@@ -386,8 +386,8 @@ final class SimulatedWorker {
 
         @Override
         public void setSpareListener(Runnable listener) {
- spareListener = listener;
-}
+            spareListener = listener;
+        }
 
         @Override
         public boolean hasSpareProcess() {
