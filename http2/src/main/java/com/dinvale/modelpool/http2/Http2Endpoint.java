@@ -61,6 +61,7 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
     private final FrameReader reader;
     private final FrameWriter writer = new FrameWriter(ByteBufAllocator.DEFAULT, this::writeChunk);
     private final DefaultHttp2HeadersDecoder decoder;
+    private final HeaderBlockCache decodedBlocks = new HeaderBlockCache();
     private final IntObjectMap<S> streams = new IntObjectHashMap<>();
 
     /** The streams that have unsent data and may have a window for it. */
@@ -247,9 +248,18 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
         List.copyOf(streams.values()).forEach(this::closeStream);
     }
 
-    /** Opens {@code stream} as a client's next one. */
-    protected final void openStream(S stream) {
+    /**
+     * Opens {@code stream} as a client's next one, and writes its headers. Passing the same {@code headers} object again
+     * saves their encoding.
+     *
+     * @param varyingFields further names and values in turn, each with at most 126 ASCII characters
+     */
+    protected final void openStream(S stream, Http2Headers headers, List<String> varyingFields, boolean endOfStream) {
         addStream(stream, lastStreamId == 0 ? 1 : lastStreamId + 2);
+        stream.headersSent = true;
+        stream.outputEnded = endOfStream;
+        writer.writeHeaders(stream.id, headers, varyingFields, endOfStream);
+        scheduleFlush();
     }
 
     private void addStream(S stream, int streamId) {
@@ -282,7 +292,7 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
         }
     }
 
-    /** Writes the first header block of {@code stream}, or its trailers, which follow its unsent data. */
+    /** Writes the first header block of {@code stream}, or its trailers. {@code headers} must not change afterwards. */
     protected final void writeHeaders(S stream, Http2Headers headers, boolean endOfStream) {
         if (stream.aborted || stream.outputEnded) {
             return;
@@ -293,7 +303,7 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
             stream.unsentTrailers = headers;
             return;
         }
-        writer.writeHeaders(stream.id, headers, endOfStream);
+        writer.writeHeaders(stream.id, headers, List.of(), endOfStream);
         scheduleFlush();
         if (endOfStream) {
             onOutputComplete(stream);
@@ -342,7 +352,7 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
             stream.unsentData = null;
             data.release();
             if (trailers != null) {
-                writer.writeHeaders(stream.id, trailers, true);
+                writer.writeHeaders(stream.id, trailers, List.of(), true);
             }
             if (stream.outputEnded) {
                 onOutputComplete(stream);
@@ -519,7 +529,7 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
             }
             try {
                 // The block of an ignored stream changes the header table too.
-                Http2Headers headers = decoder.decodeHeaders(streamId, block);
+                Http2Headers headers = decodeHeaders(streamId, block, endOfStream);
                 if (stream == null) {
                     return;
                 }
@@ -540,6 +550,22 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
                     onStreamError(stream, e);
                 }
             }
+        }
+
+        private Http2Headers decodeHeaders(int streamId, ByteBuf block, boolean endOfStream) throws Http2Exception {
+            byte[] bytes = new byte[block.readableBytes()];
+            block.readBytes(bytes);
+            Http2Headers headers = decodedBlocks.findHeaders(bytes, endOfStream);
+            if (headers == null) {
+                try {
+                    headers = decoder.decodeHeaders(streamId, Unpooled.wrappedBuffer(bytes));
+                } catch (Http2Exception e) {
+                    decodedBlocks.clear();
+                    throw e;
+                }
+                decodedBlocks.recordBlock(bytes, headers, endOfStream);
+            }
+            return headers;
         }
 
         private static long parseContentLength(EndpointStream stream, Http2Headers headers) throws Http2Exception {

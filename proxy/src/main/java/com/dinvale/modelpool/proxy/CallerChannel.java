@@ -3,7 +3,7 @@ package com.dinvale.modelpool.proxy;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.client.routing.GatewayResponse;
 import com.dinvale.modelpool.http2.Http2Endpoint;
-import com.dinvale.modelpool.transport.ReceiveDelay;
+import com.dinvale.modelpool.transport.ArrivalTimes;
 import com.dinvale.modelpool.transport.http.Http1ServerConnection;
 import com.dinvale.modelpool.transport.http.Http2Exchange;
 import com.dinvale.modelpool.transport.http.Http2ServerConnection;
@@ -12,25 +12,20 @@ import com.dinvale.modelpool.transport.http.HttpHead;
 import com.dinvale.modelpool.transport.http.HttpService;
 import com.dinvale.modelpool.transport.http.ServerConnection;
 import com.dinvale.modelpool.transport.http.ServerExchange;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A caller's connection. It moves to the thread of its calls' lane, so that a call changes no thread, and so that the thread
  * of critical models reads no other caller's bodies.
  */
 final class CallerChannel implements HttpService {
-    /** One read per loop iteration, so that connections take turns. */
-    private static final RecvByteBufAllocator READ_ALLOCATOR =
-            new AdaptiveRecvByteBufAllocator(2048, 4096, 256 << 10).maxMessagesPerRead(1);
-
     /** The buffer budget bounds memory, so a stream's window only has to cover the bandwidth-delay product. */
     private static final Http2Endpoint.Settings HTTP2_SETTINGS = new Http2Endpoint.Settings(
             Http2ServerConnection.MAX_STREAMS, 8 << 20, 16 << 10, /* validatesHeaders= */ true);
@@ -43,15 +38,19 @@ final class CallerChannel implements HttpService {
     /** A connection with calls of both lanes stays with the critical one. */
     private static final long CRITICAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Bounds the heap of an idle connection. */
+    private static final int MAX_KEPT_HEADER_BYTES = 768;
+
     final ProxyContext context;
     final Channel channel;
     final ServerConnection connection;
-    final ReceiveDelay receiveDelay;
+    final ArrivalTimes arrivalTimes;
 
     /** The calls of this loop iteration. Most have their whole body at its end, and need no timer for their upload. */
     private final List<RelayedCall> newCalls = new ArrayList<>();
 
     private final Runnable uploadCheckTask = this::checkUploads;
+    private @Nullable CallHeaders lastHeaders;
     private EventLoop targetLoop;
     private long criticalUntilNanos = System.nanoTime();
     private volatile boolean moving;
@@ -60,8 +59,7 @@ final class CallerChannel implements HttpService {
         this.context = context;
         this.channel = channel;
         targetLoop = channel.eventLoop();
-        receiveDelay = new ReceiveDelay(channel);
-        channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
+        arrivalTimes = ArrivalTimes.start(channel);
         connection = http2
                 ? new Http2ServerConnection(channel, this, HTTP2_SETTINGS, context.streamCount())
                 : new Http1ServerConnection(channel, this, Http1ServerConnection.MAX_LINE_BYTES);
@@ -69,7 +67,7 @@ final class CallerChannel implements HttpService {
 
     @Override
     public void startRequest(ServerExchange exchange, HttpHead head) {
-        Http2Headers headers = head.toHttp2Headers();
+        CallHeaders headers = readHeaders(head.toHttp2Headers());
         if (!(exchange instanceof Http2Exchange stream)) {
             new OpenRequest(this, exchange).start(headers);
             return;
@@ -79,12 +77,21 @@ final class CallerChannel implements HttpService {
             stream.refuseStream();
             return;
         }
-        boolean single = RelayedCall.GRPC_INFER_PATH.contentEquals(head.getTarget()) || !RelayedCall.isGrpc(headers);
+        boolean single = headers.grpcInference || !headers.grpc;
         OpenRequest request = single ? new OpenRequest(this, stream) : new MessageStream(this, stream, headers);
         request.start(headers);
         if (http2.needsIdleConnection()) {
             request.failForShutdown();
         }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The connection passes the same object for a repeated header block.
+    private CallHeaders readHeaders(Http2Headers source) {
+        CallHeaders previous = lastHeaders;
+        CallHeaders headers =
+                previous != null && previous.source == source ? previous : new CallHeaders(source, previous);
+        lastHeaders = headers.headerBytes <= MAX_KEPT_HEADER_BYTES ? headers : null;
+        return headers;
     }
 
     @Override

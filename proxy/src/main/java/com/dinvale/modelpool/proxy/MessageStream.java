@@ -18,7 +18,7 @@ final class MessageStream extends OpenRequest {
     private static final int MAX_STREAM_BYTES = 4096;
 
     private final Http2Exchange stream;
-    private final Http2Headers headers;
+    private final CallHeaders headers;
     private final ByteBuf unsent = Unpooled.buffer(0, MAX_STREAM_BYTES);
 
     /** The trailers of the last answer, which end the reply if no message follows. */
@@ -26,14 +26,14 @@ final class MessageStream extends OpenRequest {
 
     private boolean replied;
 
-    MessageStream(CallerChannel caller, Http2Exchange stream, Http2Headers headers) {
+    MessageStream(CallerChannel caller, Http2Exchange stream, CallHeaders headers) {
         super(caller, stream);
         this.stream = stream;
         this.headers = headers;
     }
 
     @Override
-    void readHeaders(Http2Headers unused) {}
+    void readHeaders(CallHeaders unused) {}
 
     @Override
     public void readBody(ByteBuf data, boolean last) {

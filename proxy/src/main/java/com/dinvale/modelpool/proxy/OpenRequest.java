@@ -6,7 +6,6 @@ import com.dinvale.modelpool.client.routing.GatewayResponse;
 import com.dinvale.modelpool.transport.http.RequestListener;
 import com.dinvale.modelpool.transport.http.ServerExchange;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http2.Http2Headers;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +28,18 @@ sealed class OpenRequest implements RequestListener permits MessageStream {
         this.exchange = exchange;
     }
 
-    final void start(Http2Headers headers) {
+    final void start(CallHeaders headers) {
         caller.context.openCallCount().increment();
         exchange.setListener(this);
         readHeaders(headers);
     }
 
-    void readHeaders(Http2Headers headers) {
+    void readHeaders(CallHeaders headers) {
         startCall(headers);
         exchange.allowBody(/* critical= */ false);
     }
 
-    final void startCall(Http2Headers headers) {
+    final void startCall(CallHeaders headers) {
         transferStartNanos = 0;
         call = new RelayedCall(this, headers);
         call.start();

@@ -1,32 +1,19 @@
 package com.dinvale.modelpool.proxy;
 
 import static com.dinvale.modelpool.api.pool.ModelSchema.MAX_REQUEST_BYTES;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.Failure;
-import com.dinvale.modelpool.api.HeaderValues;
-import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.client.routing.BodyBuffer;
 import com.dinvale.modelpool.client.routing.GatewayRequest;
 import com.dinvale.modelpool.client.routing.GatewayResponse;
 import com.dinvale.modelpool.client.routing.GatewayRouter;
 import com.dinvale.modelpool.client.routing.ReplyListener;
-import com.dinvale.modelpool.client.routing.WireHeaders;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
-import java.net.URLDecoder;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,20 +21,12 @@ import org.jspecify.annotations.Nullable;
  * to the thread of its {@link CallerChannel}, apart from the callbacks of the router.
  */
 final class RelayedCall implements ReplyListener {
-    static final AsciiString GRPC_INFER_PATH = AsciiString.cached("/inference.GRPCInferenceService/ModelInfer");
     private static final AsciiString GRPC_LIVE_PATH = AsciiString.cached("/inference.GRPCInferenceService/ServerLive");
-    private static final AsciiString GRPC_ENCODING = AsciiString.cached("grpc-encoding");
-    private static final AsciiString JSON_LENGTH = AsciiString.cached("inference-header-content-length");
-    private static final Pattern ZERO = Pattern.compile("\\+?0+");
-    private static final Pattern REST_INFER_PATH =
-            Pattern.compile("/v2/models/([^/?]+)(?:/versions/[^/?]*)?/infer/?(?:\\?.*)?");
 
     /** A gateway's limit. */
     private static final int MAX_BODY_BYTES = MAX_REQUEST_BYTES + RequestHead.GRPC_PREFIX_BYTES;
     /** A gateway's limit of 8 KiB, less room for the headers that the proxy adds or replaces. */
     private static final int MAX_HEADER_BYTES = 7680;
-    /** What HTTP/2 counts for each header beside its text. */
-    private static final int HEADER_OVERHEAD_BYTES = 32;
 
     private static final int HEAP_PER_HEADER_BYTE = 4;
 
@@ -55,22 +34,16 @@ final class RelayedCall implements ReplyListener {
 
     private final CallerChannel caller;
     private final GatewayRouter router;
-    private final Http2Headers headers;
-    private final AsciiString path;
-    private final boolean grpc;
-    private final boolean grpcInference;
+    private final CallHeaders headers;
     private final OpenRequest owner;
     private final long arrivalNanos;
-    private final List<AsciiString> fields = new ArrayList<>();
     private final RequestHead head = new RequestHead();
-    private long headerTimeoutNanos = GatewayRequest.NO_TIMEOUT;
     /** Null before its first bytes, and once it is no longer being received. */
     private @Nullable BodyBuffer body;
 
     private @Nullable Future<?> uploadTimer;
 
     private @Nullable Runnable cancelAction;
-    private int headerBytes;
     /** The model to which the call's heap is charged; null without a reservation. */
     private @Nullable String chargedModel;
 
@@ -79,67 +52,39 @@ final class RelayedCall implements ReplyListener {
     private boolean ended;
 
     /** {@code owner} gets one reply unless the call is cancelled first, perhaps already during {@link #start}. */
-    RelayedCall(OpenRequest owner, Http2Headers headers) {
+    RelayedCall(OpenRequest owner, CallHeaders headers) {
         caller = owner.caller;
         this.headers = headers;
         this.owner = owner;
-        arrivalNanos = System.nanoTime() - caller.receiveDelay.measureNanos();
+        arrivalNanos = caller.arrivalTimes.getArrivalNanos();
         router = caller.context.router();
-        path = AsciiString.of(Objects.requireNonNullElse(headers.path(), "/"));
-        grpc = isGrpc(headers);
-        grpcInference = grpc && path.equals(GRPC_INFER_PATH);
-    }
-
-    static boolean isGrpc(Http2Headers headers) {
-        return AsciiString.of(headers.get(HttpHeaderNames.CONTENT_TYPE, AsciiString.EMPTY_STRING))
-                .startsWith(OwnReplies.GRPC_CONTENT_TYPE);
     }
 
     void start() {
-        CompletableFuture<GatewayResponse> local =
-                grpcInference ? null : caller.context.endpoints().answerCall(path.toString(), caller.channel);
+        CompletableFuture<GatewayResponse> local = headers.grpcInference || !headers.restModelName.isEmpty()
+                ? null
+                : caller.context.endpoints().answerCall(headers.path.toString(), caller.channel);
         if (local != null) {
             local.thenAccept(this::onResponse);
             return;
         }
         uploading = true;
         caller.watchUpload(this);
-        try {
-            readHeaders();
-        } catch (InvalidInputException | IllegalArgumentException e) {
-            refuse(Reason.BAD_REQUEST, String.valueOf(e.getMessage()));
-        }
-    }
-
-    private void readHeaders() {
-
-        for (Map.Entry<CharSequence, CharSequence> header : headers) {
-            AsciiString name = AsciiString.of(header.getKey());
-            headerBytes += name.length() + header.getValue().length() + HEADER_OVERHEAD_BYTES;
-            if (name.equals(WireHeaders.TIMEOUT)) {
-                headerTimeoutNanos = HeaderValues.parseTimeoutNanos(header.getValue());
-            } else if (name.byteAt(0) != ':' && !name.equals(HttpHeaderNames.EXPECT)) {
-                fields.add(name);
-                fields.add(AsciiString.of(header.getValue()));
-            }
-        }
-        Matcher matcher = grpc ? null : REST_INFER_PATH.matcher(path);
-        if (matcher != null && matcher.matches()) {
-            head.setModelName(URLDecoder.decode(matcher.group(1), UTF_8));
+        if (!headers.restModelName.isEmpty()) {
+            head.setModelName(headers.restModelName);
             selectLane();
         }
-        if (headerBytes > MAX_HEADER_BYTES) {
+        if (headers.error != null) {
+            refuse(Reason.BAD_REQUEST, headers.error);
+        } else if (headers.headerBytes > MAX_HEADER_BYTES) {
             refuse(
                     Reason.TOO_LARGE,
                     431,
-                    "the headers have " + headerBytes + " bytes; the limit is " + MAX_HEADER_BYTES);
-        } else if (caller.context.keysRequired()
-                && HeaderValues.parseBearerKey(headers.get(HttpHeaderNames.AUTHORIZATION, ""))
-                        .isEmpty()
-                && !path.equals(GRPC_LIVE_PATH)) {
+                    "the headers have " + headers.headerBytes + " bytes; the limit is " + MAX_HEADER_BYTES);
+        } else if (caller.context.keysRequired() && !headers.hasBearerKey() && !headers.path.equals(GRPC_LIVE_PATH)) {
             refuse(Reason.UNAUTHENTICATED, "this proxy needs a client key, as 'Authorization: Bearer KEY'");
         } else if (reserveHeap()) {
-            checkBodySize(headers.getLong(HttpHeaderNames.CONTENT_LENGTH, 0));
+            checkBodySize(headers.announcedBytes);
         }
     }
 
@@ -157,7 +102,7 @@ final class RelayedCall implements ReplyListener {
     }
 
     private long getHeapBytes() {
-        return RequestHeapBudget.REQUEST_BYTES + (long) HEAP_PER_HEADER_BYTE * headerBytes;
+        return RequestHeapBudget.REQUEST_BYTES + (long) HEAP_PER_HEADER_BYTE * headers.headerBytes;
     }
 
     private void releaseHeap() {
@@ -186,9 +131,9 @@ final class RelayedCall implements ReplyListener {
         if (!uploading || !checkBodySize((body == null ? 0L : body.readableBytes()) + data.readableBytes())) {
             return;
         }
-        if (grpcInference && body == null) {
+        if (headers.grpcInference && body == null) {
             // Protobuf libraries write the model's name first, so the buffers of critical models are open to its call.
-            head.readGrpc(data.slice(), headers.get(GRPC_ENCODING));
+            head.readGrpc(data.slice(), headers.encoding);
             if (!head.modelName.isEmpty()) {
                 selectLane();
             }
@@ -211,26 +156,20 @@ final class RelayedCall implements ReplyListener {
         BodyBuffer received = body != null ? body : new BodyBuffer(caller.context.budget(), critical);
         body = null;
         endUpload();
-        if (grpcInference && received.numComponents() > 1) {
-            head.readGrpc(received, headers.get(GRPC_ENCODING));
-        } else if (!grpc && !head.modelName.isEmpty() && hasJsonPart()) {
-            head.readJson(received, headers.get(HttpHeaderNames.CONTENT_ENCODING));
+        if (headers.grpcInference && received.numComponents() > 1) {
+            head.readGrpc(received, headers.encoding);
+        } else if (!headers.grpc && !head.modelName.isEmpty() && headers.hasJsonPart()) {
+            head.readJson(received, headers.encoding);
         }
         GatewayRequest request = new GatewayRequest(
                 head.modelName,
-                AsciiString.of(Objects.requireNonNullElse(headers.method(), "GET")),
-                path,
-                fields,
+                headers.method,
+                headers.path,
+                headers.fields,
                 received,
                 arrivalNanos,
-                Math.min(headerTimeoutNanos, head.timeoutNanos));
+                Math.min(headers.timeoutNanos, head.timeoutNanos));
         cancelAction = router.startCall(request, this);
-    }
-
-    /** Without a JSON part, the body is a tensor. A JSON part ends with its object, or the gateway refuses it. */
-    private boolean hasJsonPart() {
-        CharSequence jsonLength = headers.get(JSON_LENGTH);
-        return jsonLength == null || !ZERO.matcher(jsonLength).matches();
     }
 
     /** Refuses the call at its deadline. The body may yet name a shorter one, so the checks recur at growing intervals. */
@@ -240,7 +179,7 @@ final class RelayedCall implements ReplyListener {
         }
         long timeoutNanos = Math.min(
                 Math.min(OpenRequest.TRANSFER_TIMEOUT.toNanos(), router.getDeadlineNanos(head.modelName)),
-                Math.min(headerTimeoutNanos, head.timeoutNanos));
+                Math.min(headers.timeoutNanos, head.timeoutNanos));
         long ageNanos = System.nanoTime() - arrivalNanos;
         if (ageNanos >= timeoutNanos) {
             refuse(Reason.NO_CAPACITY, "the body did not arrive within " + timeoutNanos / 1_000_000 + " ms");
@@ -274,8 +213,9 @@ final class RelayedCall implements ReplyListener {
         if (reason == Reason.NO_CAPACITY) {
             refreshProfile();
         }
-        GatewayResponse response = OwnReplies.encodeFailure(router.createFailure(reason, head.modelName, detail), grpc);
-        if (!grpc) {
+        GatewayResponse response =
+                OwnReplies.encodeFailure(router.createFailure(reason, head.modelName, detail), headers.grpc);
+        if (!headers.grpc) {
             response.headers().status(Integer.toString(httpStatus));
         }
         onResponse(response);
@@ -288,13 +228,13 @@ final class RelayedCall implements ReplyListener {
     /** A call that an outdated deadline or priority refuses is never relayed, which is what refreshes those otherwise. */
     private void refreshProfile() {
         if (!head.modelName.isEmpty()) {
-            router.refreshProfile(head.modelName, List.copyOf(fields));
+            router.refreshProfile(head.modelName, headers.fields);
         }
     }
 
     @Override
     public void onFailure(Failure failure) {
-        onResponse(OwnReplies.encodeFailure(failure, grpc));
+        onResponse(OwnReplies.encodeFailure(failure, headers.grpc));
     }
 
     @Override

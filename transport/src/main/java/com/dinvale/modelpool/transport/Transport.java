@@ -159,7 +159,11 @@ public final class Transport {
     private CompletableFuture<Channel> initializeChannel(
             Channel channel, TlsCredentials.Usage usage, NodeLoop targetLoop, Consumer<Channel> initializer) {
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        channel.config().setRecvByteBufAllocator(READ_SIZES);
+        if (usage == TlsCredentials.Usage.NODE_CLIENT || usage == TlsCredentials.Usage.NODE_SERVER) {
+            channel.config().setRecvByteBufAllocator(READ_SIZES);
+        } else {
+            ArrivalTimes.install(channel);
+        }
         TlsCredentials credentials = security.getCredentials();
         if (credentials == null) {
             initializer.accept(channel);

@@ -42,6 +42,8 @@ final class Gateway {
 
     private final ConnectionSlot small;
     private final ConnectionSlot large;
+    private @Nullable Http2Headers lastHeaders;
+    private List<AsciiString> lastFields = List.of();
     private String lastError = "connecting";
     private long pushbackEndNanos = System.nanoTime();
     private long degradedEndNanos = System.nanoTime();
@@ -67,8 +69,19 @@ final class Gateway {
         return findConnection(0) != null && !ready ? "not ready" : lastError;
     }
 
-    Http2Headers createHeaders(AsciiString method, AsciiString path, AsciiString... fields) {
-        return ReadOnlyHttp2Headers.clientHeaders(false, method, path, scheme, authority, fields);
+    /** Returns the previous object if its fields are equal, so that a connection need not encode it again. */
+    Http2Headers createHeaders(AsciiString method, AsciiString path, List<AsciiString> fields) {
+        Http2Headers headers = lastHeaders;
+        if (headers == null
+                || !path.contentEquals(headers.path())
+                || !method.contentEquals(headers.method())
+                || !fields.equals(lastFields)) {
+            headers = ReadOnlyHttp2Headers.clientHeaders(
+                    false, method, path, scheme, authority, fields.toArray(new AsciiString[0]));
+            lastHeaders = headers;
+            lastFields = fields;
+        }
+        return headers;
     }
 
     boolean isConnecting() {

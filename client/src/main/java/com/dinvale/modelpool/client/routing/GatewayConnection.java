@@ -210,11 +210,10 @@ final class GatewayConnection extends Http2Endpoint<Exchange> {
     }
 
     /** Sends a request; {@code body} stays the caller's. */
-    void startExchange(Exchange exchange, Http2Headers headers, ByteBuf body) {
+    void startExchange(Exchange exchange, Http2Headers headers, List<String> varyingFields, ByteBuf body) {
         startWaiting();
         exchange.setConnection(this);
-        openStream(exchange);
-        writeHeaders(exchange, headers, !body.isReadable());
+        openStream(exchange, headers, varyingFields, !body.isReadable());
         if (body.isReadable()) {
             writeData(exchange, body.retainedDuplicate(), true);
         }

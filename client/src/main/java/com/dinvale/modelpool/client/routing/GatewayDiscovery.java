@@ -132,7 +132,10 @@ final class GatewayDiscovery {
 
     private static void requestDirectory(Member member, GatewayConnection connection, Exchange exchange) {
         connection.startExchange(
-                exchange, member.gateway.createHeaders(HttpMethod.GET.asciiName(), PATH), Unpooled.EMPTY_BUFFER);
+                exchange,
+                member.gateway.createHeaders(HttpMethod.GET.asciiName(), PATH, List.of()),
+                List.of(),
+                Unpooled.EMPTY_BUFFER);
     }
 
     /** Releases the body. A server without the path, such as a proxy, counts as ready and has no identity. */

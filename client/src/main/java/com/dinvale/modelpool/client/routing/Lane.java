@@ -26,6 +26,7 @@ final class Lane {
     /** A model in use is described again after the time in which the pool applies a change. */
     private static final long PROFILE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final int MAX_NAME_LENGTH = 128;
     private static final int MAX_MODEL_STATES = 10_000;
     private static final Set<Reason> KEY_REASONS = Set.of(Reason.UNAUTHENTICATED, Reason.FORBIDDEN);
 
@@ -148,7 +149,8 @@ final class Lane {
     void refreshProfile(String name, List<AsciiString> fields) {
         ModelState model = getModelState(name);
         long nowNanos = System.nanoTime();
-        if (nowNanos - model.nextProfileNanos < 0) {
+        // A gateway closes a connection whose header block is too long.
+        if (nowNanos - model.nextProfileNanos < 0 || name.length() > MAX_NAME_LENGTH) {
             return;
         }
         model.nextProfileNanos = nowNanos + POLL_PERIOD_NANOS;

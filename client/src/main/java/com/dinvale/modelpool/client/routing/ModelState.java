@@ -5,7 +5,7 @@ final class ModelState {
     /** Large enough for every call that one gateway has in hand when it stops. */
     final RetryBudget failoverBudget = new RetryBudget(2000);
 
-    /** Separate, so that a refused flood leaves the failovers their budget. */
+    /** Separate, so that retries of refusals leave the failovers their budget. */
     final RetryBudget overloadBudget = new RetryBudget(10);
 
     final LatencySeries latencies = new LatencySeries();
@@ -23,5 +23,10 @@ final class ModelState {
     ModelState(ModelProfile profile) {
         this.profile = profile;
         fallback = profile.fallback();
+    }
+
+    void recordOutcome(boolean overloaded) {
+        failoverBudget.recordOutcome(overloaded);
+        overloadBudget.recordOutcome(overloaded);
     }
 }

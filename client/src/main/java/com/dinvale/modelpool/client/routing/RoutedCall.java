@@ -9,8 +9,8 @@ import com.dinvale.modelpool.client.routing.GatewaySelector.Condition;
 import com.dinvale.modelpool.client.routing.GatewaySelector.Selection;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.util.AsciiString;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 /** One call with its attempts, and the single transition that ends it. Confined to the event loop of its lane. */
 final class RoutedCall {
     private static final Thresholds THRESHOLDS = Thresholds.DEFAULT;
-    private static final AsciiString ONE = AsciiString.cached("1");
     private static final Set<String> INTERMEDIARY_STATUSES = Set.of("502", "503", "504");
 
+    private static final Set<Reason> OVERLOAD_REASONS =
+            EnumSet.of(Reason.NO_CAPACITY, Reason.QUOTA_EXCEEDED, Reason.DEADLINE);
     private static final long MIN_REPORTED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** What the calls of a lane share. */
@@ -75,8 +76,6 @@ final class RoutedCall {
     }
 
     void start() {
-        model.failoverBudget.recordCall();
-        model.overloadBudget.recordCall();
         if (request.isInference()) {
             context.counters().calls.increment();
         }
@@ -132,6 +131,7 @@ final class RoutedCall {
     private void checkDeadline() {
         deadlineTimer = null;
         if (getRemainingNanos() <= 0) {
+            model.recordOutcome(/* overloaded= */ true);
             endWithoutResult("no reply within " + TimeUnit.NANOSECONDS.toMillis(getTimeoutNanos()) + " ms");
         }
     }
@@ -163,22 +163,21 @@ final class RoutedCall {
 
     private void sendAttempt(Selection selection) {
         boolean duplicate = possiblyExecuted || !attempts.isEmpty();
-        List<AsciiString> fields = new ArrayList<>(request.fields().size() + 6);
-        fields.addAll(request.fields());
+        List<String> fields = new ArrayList<>(6);
         // The gateway applies the model's deadline itself, and may know a newer one. Only a retry has less time.
         long timeoutNanos = attemptCount > 0 && model.profile.isKnown() ? getTimeoutNanos() : request.timeoutNanos();
         long elapsedNanos = System.nanoTime() - request.startNanos();
         if (context.settings().enforceModelDeadlines() && elapsedNanos >= MIN_REPORTED_NANOS) {
             fields.add(WireHeaders.ELAPSED);
-            fields.add(new AsciiString(HeaderValues.formatTimeout(elapsedNanos)));
+            fields.add(HeaderValues.formatTimeout(elapsedNanos));
         }
         if (timeoutNanos != GatewayRequest.NO_TIMEOUT) {
-            fields.add(WireHeaders.TIMEOUT);
-            fields.add(new AsciiString(HeaderValues.formatTimeout(timeoutNanos - elapsedNanos)));
+            fields.add(WireHeaders.TIMEOUT.toString());
+            fields.add(HeaderValues.formatTimeout(timeoutNanos - elapsedNanos));
         }
         if (duplicate) {
             fields.add(WireHeaders.DUPLICATE);
-            fields.add(ONE);
+            fields.add("1");
         }
         if (request.isInference()) {
             context.counters().attempts.increment();
@@ -192,9 +191,8 @@ final class RoutedCall {
         attemptCount++;
         Attempt attempt = new Attempt(selection);
         attempts.add(attempt);
-        Http2Headers headers =
-                attempt.gateway.createHeaders(request.method(), request.path(), fields.toArray(new AsciiString[0]));
-        attempt.connection.startExchange(attempt, headers, request.body());
+        Http2Headers headers = attempt.gateway.createHeaders(request.method(), request.path(), request.fields());
+        attempt.connection.startExchange(attempt, headers, fields, request.body());
     }
 
     private boolean mayRetry(RetryBudget budget) {
@@ -213,6 +211,7 @@ final class RoutedCall {
             attempt.gateway.setDegraded(true);
         }
         boolean gatewayFailed = gatewayRefused || failure.degraded();
+        model.recordOutcome(!gatewayFailed && OVERLOAD_REASONS.contains(failure.reason()));
         refusingGateways.add(attempt.gateway);
         long pushbackNanos = TimeUnit.MILLISECONDS.toNanos(failure.retryAfterMillis());
         if (!attempts.isEmpty()) {
@@ -402,6 +401,7 @@ final class RoutedCall {
                 }
                 handleFailure(this, response, failure);
             } else if (failure != null || !request.isInference()) {
+                model.recordOutcome(/* overloaded= */ false);
                 endWithResponse(response);
             } else if (isFromIntermediary(response)) {
                 response.body().release();
@@ -412,6 +412,7 @@ final class RoutedCall {
                 long latencyNanos = gateway.lastResultNanos - startClockNanos;
                 recordSample(latencyNanos);
                 model.latencies.recordResult(latencyNanos);
+                model.recordOutcome(/* overloaded= */ false);
                 endWithResponse(response);
             }
         }

@@ -16,10 +16,10 @@ public final class WireHeaders {
     public static final AsciiString PUSHBACK = AsciiString.cached("grpc-retry-pushback-ms");
 
     /** Marks a request that another gateway may have admitted already. */
-    static final AsciiString DUPLICATE = AsciiString.cached("modelpool-duplicate");
+    static final String DUPLICATE = "modelpool-duplicate";
 
     /** How much of the model's deadline has passed before the request was sent, in the format of {@link #TIMEOUT}. */
-    static final AsciiString ELAPSED = AsciiString.cached("modelpool-elapsed");
+    static final String ELAPSED = "modelpool-elapsed";
 
     private static final AsciiString REASON = AsciiString.cached(Outcome.REASON_HEADER);
 

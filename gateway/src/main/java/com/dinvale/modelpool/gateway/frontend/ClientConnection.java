@@ -1,11 +1,9 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.gateway.frontend.TrafficClassifier.TrafficClass;
-import com.dinvale.modelpool.transport.ReceiveDelay;
+import com.dinvale.modelpool.transport.ArrivalTimes;
 import com.dinvale.modelpool.transport.http.ServerConnection;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import java.util.Queue;
@@ -24,15 +22,11 @@ import org.jspecify.annotations.Nullable;
  * #execute}.
  */
 final class ClientConnection implements Executor {
-    /** One read per loop iteration, so that connections take turns. */
-    private static final RecvByteBufAllocator READ_ALLOCATOR =
-            new AdaptiveRecvByteBufAllocator(4096, 4096, 256 << 10).maxMessagesPerRead(1);
-
     private static final long CRITICAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final FrontendState state;
     final Channel channel;
-    final ReceiveDelay receiveDelay;
+    final ArrivalTimes arrivalTimes;
     final BufferBudget.ConnectionUsage usage = new BufferBudget.ConnectionUsage();
     /** Belongs to the {@link ReadScheduler}. */
     int turnReadCount;
@@ -67,7 +61,7 @@ final class ClientConnection implements Executor {
     ClientConnection(AcceptedConnection accepted, ServerConnection protocol, boolean multiplexed) {
         state = accepted.state();
         channel = accepted.channel();
-        receiveDelay = new ReceiveDelay(channel);
+        arrivalTimes = ArrivalTimes.start(channel);
         loop = accepted.loop();
         loopClass = accepted.loopClass();
         this.protocol = protocol;
@@ -77,7 +71,6 @@ final class ClientConnection implements Executor {
         criticalUntilNanos = openedNanos;
         maxAgeNanos =
                 state.maxConnectionAgeNanos == 0 ? Long.MAX_VALUE : drawNanos(state.maxConnectionAgeNanos, 0.75, 1);
-        channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
         state.connections.add(this);
         loop.connections.add(this);
         channel.closeFuture().addListener(closed -> {

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.gateway.frontend.TrafficClassifier.TrafficClass;
+import com.dinvale.modelpool.transport.ArrivalTimes;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
@@ -104,6 +105,7 @@ final class ClientListener extends ChannelInboundHandlerAdapter {
         }
         port.connectionCount().incrementAndGet();
         channel.config().setKeepAlive(true);
+        ArrivalTimes.install(channel);
         if (credentials == null) {
             ConnectionLoop target = state.selectIoLoop(false);
             register(

@@ -91,7 +91,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         this.codec = codec;
         this.headers = headers;
         long nowNanos = connection.getNanos();
-        arrivalNanos = nowNanos - connection.receiveDelay.measureNanos();
+        arrivalNanos = connection.arrivalTimes.getArrivalNanos();
         body = new RequestBody(connection.channel.alloc(), nowNanos);
         memory = new CallMemory(connection, codec, headers);
         state.openCallCount.incrementAndGet();

@@ -39,8 +39,10 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -86,6 +88,7 @@ class Http2ServerConnectionTest {
     private final class EchoService implements HttpService {
         final Channel channel;
         final Http2ServerConnection connection;
+        final Map<String, Http2Headers> replyHeaders = new HashMap<>();
         final CompletableFuture<Void> blocked = new CompletableFuture<>();
 
         EchoService(Channel channel) {
@@ -104,9 +107,15 @@ class Http2ServerConnectionTest {
                 public void readBody(ByteBuf data, boolean last) {
                     body.writeBytes(data);
                     if (last) {
-                        Http2Headers headers = new DefaultHttp2Headers(false).status("200");
-                        head.toHttp2Headers().getAll("echo").forEach(value -> headers.add("echo", value));
-                        exchange.writeReply(headers, body, null);
+                        String value = head.toHttp2Headers().get("echo", "").toString();
+                        exchange.writeReply(
+                                replyHeaders.computeIfAbsent(
+                                        value,
+                                        _ -> new DefaultHttp2Headers(false)
+                                                .status("200")
+                                                .add("echo", value)),
+                                body,
+                                null);
                     }
                 }
 
@@ -404,6 +413,24 @@ class Http2ServerConnectionTest {
                 .filteredOn(frame -> frame.type() == HEADERS)
                 .extracting(frame -> frame.headers().get("echo").toString())
                 .containsExactly("repeated", "repeated");
+    }
+
+    /** A small set of fields repeats blocks, and a larger one changes what their indexes mean. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 100})
+    void repeatedHeaderBlocksFollowTheHeaderTable(int valueCount) throws Exception {
+        Random random = new Random(valueCount);
+        int valueIndex = 0;
+        for (int streamId = 1; streamId < 2000; streamId += 2) {
+            valueIndex = random.nextInt(3) == 0 ? random.nextInt(valueCount) : valueIndex;
+            String value = "value-" + valueIndex + "x".repeat(valueIndex % 3 * 100);
+            addRequest(streamId, new byte[1], "echo", value);
+            sendFrames(1 << 20);
+            assertThat(readFramesUntil(Frame::endsStream))
+                    .filteredOn(frame -> frame.type() == HEADERS)
+                    .extracting(frame -> frame.headers().get("echo").toString())
+                    .containsExactly(value);
+        }
     }
 
     @Test

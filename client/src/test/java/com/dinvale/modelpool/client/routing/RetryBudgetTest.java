@@ -1,0 +1,43 @@
+package com.dinvale.modelpool.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RetryBudgetTest {
+    private final RetryBudget budget = new RetryBudget(2000);
+
+    /** One in {@code overloadInterval} of the calls meets an overload. */
+    private void recordCalls(int callCount, int overloadInterval) {
+        for (int index = 1; index <= callCount; index++) {
+            budget.recordOutcome(index % overloadInterval == 0);
+        }
+    }
+
+    private int acquireAll() {
+        int count = 0;
+        while (budget.tryAcquire()) {
+            count++;
+        }
+        return count;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 1900, 2000", "100, 290, 330", "20, 50, 65", "10, 0, 0", "1, 0, 0"})
+    void savingsShrinkWithTheShareOfOverloads(int overloadInterval, int minCount, int maxCount) {
+        recordCalls(100_000, Integer.MAX_VALUE);
+        recordCalls(20_000, overloadInterval);
+        assertThat(acquireAll()).isBetween(minCount, maxCount);
+    }
+
+    @Test
+    void totalOverloadEndsRetriesWithin200CallsAndServedCallsRestoreThem() {
+        recordCalls(100_000, Integer.MAX_VALUE);
+        recordCalls(200, 1);
+        assertThat(acquireAll()).isZero();
+        recordCalls(305, Integer.MAX_VALUE);
+        assertThat(acquireAll()).isEqualTo(30);
+    }
+}

@@ -1,0 +1,118 @@
+package com.dinvale.modelpool.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.UncheckedBooleanSupplier;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sizes the reads of a client's connection, and tells when their bytes arrived at this machine, so that a node without CPU
+ * time does not give an old request a new deadline (journal/bugs/starved-proxy-replies-late.md). A backlog is read in
+ * parts that arrived at about the same time. Confined to the channel's thread.
+ */
+public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
+    /** A smaller delay is not measured. That bounds the cost to one system call per connection in this time. */
+    private static final long RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final int MIN_READ_BYTES = 1024;
+
+    private final EpollSocketChannel channel;
+    private boolean started;
+
+    /** When the oldest unread byte was last found to be younger than the resolution. */
+    private long timelyNanos;
+
+    private long arrivalNanos = System.nanoTime();
+
+    private ArrivalTimes(EpollSocketChannel channel) {
+        super(MIN_READ_BYTES, 4096, 256 << 10);
+        this.channel = channel;
+    }
+
+    /** Must precede the first read, including that of a TLS handshake, because a channel keeps its first allocator. */
+    public static void install(Channel channel) {
+        channel.config().setRecvByteBufAllocator(new ArrivalTimes((EpollSocketChannel) channel));
+    }
+
+    /** Starts to measure on a channel that {@link #install} has got, and limits it to one read per loop iteration. */
+    public static ArrivalTimes start(Channel channel) {
+        ArrivalTimes times = channel.config().getRecvByteBufAllocator();
+        // Connections take turns.
+        times.maxMessagesPerRead(1);
+        times.started = true;
+        times.timelyNanos = System.nanoTime() - RESOLUTION_NANOS;
+        SocketTimestamps.enable(times.channel);
+        return times;
+    }
+
+    /** Returns the {@link System#nanoTime} by which every byte that has been read had arrived. */
+    public long getArrivalNanos() {
+        return arrivalNanos;
+    }
+
+    /** Returns the size of the next read, at most {@code maxBytes}. */
+    private int prepareRead(int maxBytes) {
+        long nowNanos = System.nanoTime();
+        arrivalNanos = nowNanos;
+        if (!started || nowNanos - timelyNanos < RESOLUTION_NANOS) {
+            return maxBytes;
+        }
+        SocketTimestamps timestamps = SocketTimestamps.getForCurrentThread();
+        long oldestAgeNanos = timestamps.peekAgeNanos(channel, 1);
+        if (oldestAgeNanos == SocketTimestamps.UNKNOWN) {
+            arrivalNanos -= readLastDataAgeNanos();
+        }
+        if (oldestAgeNanos < RESOLUTION_NANOS) {
+            timelyNanos = arrivalNanos;
+            return maxBytes;
+        }
+        int readBytes = maxBytes;
+        long ageNanos = timestamps.peekAgeNanos(channel, readBytes);
+        while (ageNanos < oldestAgeNanos - Math.max(RESOLUTION_NANOS, oldestAgeNanos / 8)
+                && readBytes > MIN_READ_BYTES) {
+            readBytes = Math.max(MIN_READ_BYTES, readBytes / 4);
+            ageNanos = timestamps.peekAgeNanos(channel, readBytes);
+        }
+        arrivalNanos -= Math.max(0, ageNanos);
+        // Bytes that arrive meanwhile are left to the next read.
+        return Math.max(1, timestamps.getPeekedBytes());
+    }
+
+    /** For bytes that arrived while no socket of the machine had timestamps. The kernel counts in ticks of up to 10 ms. */
+    private long readLastDataAgeNanos() {
+        try {
+            return TimeUnit.MILLISECONDS.toNanos(Math.max(0, channel.tcpInfo().lastDataRecv() - 10));
+        } catch (ChannelException closed) {
+            return 0;
+        }
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // Netty's interface has no other return type.
+    public Handle newHandle() {
+        return new TimedHandle((ExtendedHandle) super.newHandle());
+    }
+
+    private final class TimedHandle extends DelegatingHandle implements ExtendedHandle {
+        private final ExtendedHandle sizes;
+
+        TimedHandle(ExtendedHandle sizes) {
+            super(sizes);
+            this.sizes = sizes;
+        }
+
+        @Override
+        public ByteBuf allocate(ByteBufAllocator allocator) {
+            return allocator.ioBuffer(prepareRead(guess()));
+        }
+
+        @Override
+        public boolean continueReading(UncheckedBooleanSupplier mayHaveMoreData) {
+            return sizes.continueReading(mayHaveMoreData);
+        }
+    }
+}
