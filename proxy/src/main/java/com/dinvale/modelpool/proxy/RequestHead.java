@@ -6,10 +6,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dinvale.modelpool.api.proto.inference.InferParameter;
 import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
 import com.dinvale.modelpool.client.routing.GatewayRequest;
+import com.dinvale.modelpool.transport.json.JsonException;
+import com.dinvale.modelpool.transport.json.JsonNumber;
+import com.dinvale.modelpool.transport.json.JsonReader;
+import com.dinvale.modelpool.transport.json.JsonReader.Kind;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.Unpooled;
 import io.netty.util.AsciiString;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,12 +23,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.json.JsonReadFeature;
 
 /**
  * The model and the parameter {@code timeout} of an inference request, read without its tensors. Reading stops at the
@@ -40,10 +39,6 @@ final class RequestHead {
     private static final int MAX_TEXT_BYTES = 1024;
     /** Longer JSON is searched only at its start. A later timeout is then enforced by the gateway alone. */
     private static final int MAX_JSON_BYTES = 256 << 10;
-
-    private static final JsonFactory JSON = JsonFactory.builder()
-            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .build();
 
     String modelName = "";
     long timeoutNanos = GatewayRequest.NO_TIMEOUT;
@@ -105,30 +100,41 @@ final class RequestHead {
     /** {@code body} starts with the JSON of a REST request. */
     void readJson(ByteBuf body, @Nullable CharSequence encoding) {
         ByteBuf start = body.slice(0, Math.min(body.readableBytes(), MAX_JSON_BYTES));
-        // A factory keeps the keys that its parsers have read, so each parser gets a copy without any.
-        try (JsonParser parser = JSON.copy().createParser(ObjectReadContext.empty(), openBody(start, encoding))) {
-            boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
-            while (isObject && parser.nextToken() == JsonToken.PROPERTY_NAME) {
-                if (parser.nextToken() == JsonToken.START_OBJECT
-                        && parser.currentName().equals("parameters")) {
-                    readParameters(parser);
+        try {
+            ByteBuf json = isCompressed(encoding)
+                    ? Unpooled.wrappedBuffer(openBody(start, encoding).readAllBytes())
+                    : start;
+            JsonReader reader = new JsonReader(json, json.readableBytes());
+            reader.startObject();
+            for (String key = reader.readKey(); key != null; key = reader.readKey()) {
+                if (reader.peekKind() == Kind.OBJECT && key.equals("parameters")) {
+                    readParameters(reader);
+                } else if (reader.peekKind() == Kind.ARRAY) {
+                    reader.startArray();
+                    reader.skimArray();
                 } else {
-                    parser.skipChildren();
+                    reader.skipValue();
                 }
             }
-        } catch (IOException | JacksonException e) {
+        } catch (IOException | JsonException e) {
             // What precedes the error counts.
         }
     }
 
     /** As at a gateway, the last {@code timeout} counts. */
-    private void readParameters(JsonParser parser) {
-        for (String key = parser.nextName(); key != null; ) {
-            boolean isTimeout = parser.nextToken() == JsonToken.VALUE_NUMBER_INT && key.equals("timeout");
-            long timeoutMicros = isTimeout ? parser.getLongValue() : 0;
+    private void readParameters(JsonReader reader) {
+        reader.startObject();
+        for (String key = reader.readKey(); key != null; ) {
+            long timeoutMicros = -1;
+            if (reader.peekKind() == Kind.NUMBER && key.equals("timeout")) {
+                JsonNumber number = reader.readNumber();
+                timeoutMicros = number.isLong() ? Math.max(0, number.getLong()) : -1;
+            } else {
+                reader.skipValue();
+            }
             // Only the next token shows that the end of the input has not cut off digits.
-            key = parser.skipChildren().nextName();
-            if (isTimeout) {
+            key = reader.readKey();
+            if (timeoutMicros >= 0) {
                 setTimeoutMicros(timeoutMicros);
             }
         }
@@ -138,9 +144,13 @@ final class RequestHead {
         timeoutNanos = timeoutMicros > 0 ? TimeUnit.MICROSECONDS.toNanos(timeoutMicros) : GatewayRequest.NO_TIMEOUT;
     }
 
+    private static boolean isCompressed(@Nullable CharSequence encoding) {
+        return encoding != null && !AsciiString.contentEqualsIgnoreCase(encoding, "identity");
+    }
+
     private static InputStream openBody(ByteBuf body, @Nullable CharSequence encoding) throws IOException {
         InputStream input = new ByteBufInputStream(body);
-        if (encoding == null || AsciiString.contentEqualsIgnoreCase(encoding, "identity")) {
+        if (!isCompressed(encoding)) {
             return input;
         }
         try (InputStream inflated = AsciiString.contentEqualsIgnoreCase(encoding, "deflate")

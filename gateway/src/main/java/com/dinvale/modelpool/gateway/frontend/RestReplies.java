@@ -13,9 +13,11 @@ import com.dinvale.modelpool.api.proto.inference.ModelOutput;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
 import com.dinvale.modelpool.transport.http.HttpReply;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.Http2Headers;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -25,9 +27,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
 
 /** Encodes REST responses, apart from the bodies of results. Confined to one event loop. */
 final class RestReplies {
+    private static final JsonFactory JSON = new JsonFactory();
     private static final Http2Headers JSON_RESULT = RestReply.createHeaders(200, HttpReply.JSON, List.of());
 
     private record BinaryHeaders(int jsonBytes, Http2Headers headers) {}
@@ -106,7 +111,8 @@ final class RestReplies {
 
     private static RestReply createReply(int status, List<String> headers, Consumer<JsonGenerator> properties) {
         ByteBuf body = Unpooled.buffer();
-        try (JsonGenerator json = JsonCodec.createGenerator(body)) {
+        try (JsonGenerator json =
+                JSON.createGenerator(ObjectWriteContext.empty(), (OutputStream) new ByteBufOutputStream(body))) {
             properties.accept(json.writeStartObject());
             json.writeEndObject();
         }

@@ -2,7 +2,6 @@ package com.dinvale.modelpool.gateway.frontend.codec;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.tensor.DataType;
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 
 /** Converts single tensor elements between numbers and the raw encoding. */
@@ -10,7 +9,7 @@ final class Elements {
     private Elements() {}
 
     /** Writes a BOOL or an integer. The bits of a UINT64 are not checked. */
-    static void writeInteger(String tensorName, DataType dataType, long value, ByteBuf target) {
+    static void writeInteger(String tensorName, DataType dataType, long value, StagedWriter target) {
         boolean inRange = switch (dataType) {
             case BOOL -> value >>> 1 == 0;
             case UINT8, UINT16, UINT32 -> value >>> (8 * dataType.getElementBytes()) == 0;
@@ -22,12 +21,7 @@ final class Elements {
         if (!inRange) {
             throw createRangeError(tensorName, dataType, value);
         }
-        switch (dataType.getElementBytes()) {
-            case 1 -> target.writeByte((int) value);
-            case 2 -> target.writeShortLE((int) value);
-            case 4 -> target.writeIntLE((int) value);
-            default -> target.writeLongLE(value);
-        }
+        target.writeLittleEndian(value, dataType.getElementBytes());
     }
 
     static InvalidInputException createRangeError(String tensorName, DataType dataType, Object value) {
@@ -50,13 +44,13 @@ final class Elements {
     }
 
     /** Writes an FP16, BF16 or FP32, rounded to the nearest even value, and returns that value. */
-    static float writeFloat(DataType dataType, float value, ByteBuf target) {
+    static float writeFloat(DataType dataType, float value, StagedWriter target) {
         if (dataType == DataType.FP32) {
-            target.writeIntLE(Float.floatToIntBits(value));
+            target.writeLittleEndian(Float.floatToIntBits(value), Float.BYTES);
             return value;
         }
         short half = roundToHalf(dataType, value);
-        target.writeShortLE(half);
+        target.writeLittleEndian(half, Short.BYTES);
         return widenHalf(dataType, half);
     }
 

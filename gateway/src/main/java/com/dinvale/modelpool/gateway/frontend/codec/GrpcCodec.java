@@ -27,7 +27,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** {@code ModelInferRequest} and {@code ModelInferResponse}. A result is typed or raw as its request was. */
@@ -263,7 +262,7 @@ public final class GrpcCodec extends RequestCodec {
         ProtoReader contents = input.contents;
         DataType dataType = DataType.parseName(input.dataTypeName);
         if (!raw) {
-            int startIndex = batch.getConversionBuffer().writerIndex();
+            int startIndex = batch.getConversionWriter().getIndex();
             while (contents != null && contents.readField()) {
                 convertContents(body, name, dataType, contents, batch);
             }
@@ -292,20 +291,24 @@ public final class GrpcCodec extends RequestCodec {
                                             .getName()
                                     + "'"));
         }
+        StagedWriter target = batch.getConversionWriter();
+        InputBatch.checkSize(target.getIndex());
         switch (dataType) {
             case BYTES -> {
                 int length = field.checkWireType(WIRETYPE_LENGTH_DELIMITED).getValueLength();
-                batch.getConversionBuffer().writeIntLE(length).writeBytes(body, field.getValueIndex(), length);
+                target.writeLittleEndian(length, Integer.BYTES);
+                target.writeBytes(body, field.getValueIndex(), length);
             }
             case FP32, FP64 -> {
                 if (field.getWireType() != WIRETYPE_LENGTH_DELIMITED) {
                     field.checkWireType(dataType == DataType.FP32 ? WIRETYPE_FIXED32 : WIRETYPE_FIXED64);
                 }
-                batch.getConversionBuffer().writeBytes(body, field.getValueIndex(), field.getValueLength());
+                target.writeBytes(body, field.getValueIndex(), field.getValueLength());
             }
             default -> {
                 for (ProtoReader values = field.getVarints(); values.hasRemaining(); ) {
-                    Elements.writeInteger(name, dataType, values.readVarint(), batch.getConversionBuffer());
+                    Elements.writeInteger(name, dataType, values.readVarint(), target);
+                    InputBatch.checkSize(target.getIndex());
                 }
             }
         }
@@ -328,102 +331,93 @@ public final class GrpcCodec extends RequestCodec {
 
     @Override
     void writeOutputs(String digest, List<Tensor> outputs, List<Parameter> parameters, ByteBuf target) {
-        ProtoWriter.writeText(target, ModelInferResponse.MODEL_NAME_FIELD_NUMBER, modelName);
-        ProtoWriter.writeText(target, ModelInferResponse.MODEL_VERSION_FIELD_NUMBER, digest);
-        ProtoWriter.writeText(target, ModelInferResponse.ID_FIELD_NUMBER, requestId);
-        writeParameter(target, "digest", digest);
-        writeParameter(target, RequestTrace.WORKER, trace.worker());
-        writeParameter(target, RequestTrace.ATTEMPTS, trace.attemptCount());
-        writeParameter(target, RequestTrace.GATEWAY_MICROS, trace.gatewayMicros());
-        writeParameter(target, RequestTrace.QUEUE_MICROS, trace.queueMicros());
-        writeParameter(target, RequestTrace.MODEL_MICROS, trace.modelMicros());
-        writeValues(
-                target,
-                ModelInferResponse.PARAMETERS_FIELD_NUMBER,
-                Parameter.selectValues(parameters, Scope.MESSAGE, ""));
-
+        ProtoWriter writer = new ProtoWriter(target);
+        writer.writeText(ModelInferResponse.MODEL_NAME_FIELD_NUMBER, modelName);
+        writer.writeText(ModelInferResponse.MODEL_VERSION_FIELD_NUMBER, digest);
+        writer.writeText(ModelInferResponse.ID_FIELD_NUMBER, requestId);
+        writeParameter(writer, "digest", digest);
+        writeParameter(writer, RequestTrace.WORKER, trace.worker());
+        writeParameter(writer, RequestTrace.ATTEMPTS, trace.attemptCount());
+        writeParameter(writer, RequestTrace.GATEWAY_MICROS, trace.gatewayMicros());
+        writeParameter(writer, RequestTrace.QUEUE_MICROS, trace.queueMicros());
+        writeParameter(writer, RequestTrace.MODEL_MICROS, trace.modelMicros());
+        writeValues(writer, ModelInferResponse.PARAMETERS_FIELD_NUMBER, parameters, Scope.MESSAGE, "");
         boolean typed = !raw && outputs.stream().allMatch(output -> getContentsField(output.getDataType()) != 0);
-        for (Tensor output : outputs) {
-            int outputIndex = ProtoWriter.startField(target, ModelInferResponse.OUTPUTS_FIELD_NUMBER);
-            ProtoWriter.writeText(target, InferOutputTensor.NAME_FIELD_NUMBER, output.getName());
-            ProtoWriter.writeText(
-                    target,
+        for (int index = 0; index < outputs.size(); index++) {
+            Tensor output = outputs.get(index);
+            int outputIndex = writer.startField(ModelInferResponse.OUTPUTS_FIELD_NUMBER);
+            writer.writeText(InferOutputTensor.NAME_FIELD_NUMBER, output.getName());
+            writer.writeAsciiField(
                     InferOutputTensor.DATATYPE_FIELD_NUMBER,
                     output.getDataType().name());
             for (long dimension : output.getShape()) {
-                ProtoWriter.writeVarint(target.writeByte(InferOutputTensor.SHAPE_FIELD_NUMBER << 3), dimension);
+                writer.writeVarintField(InferOutputTensor.SHAPE_FIELD_NUMBER, dimension);
             }
-            writeValues(
-                    target,
-                    InferOutputTensor.PARAMETERS_FIELD_NUMBER,
-                    Parameter.selectValues(parameters, Scope.OUTPUT, output.getName()));
+            writeValues(writer, InferOutputTensor.PARAMETERS_FIELD_NUMBER, parameters, Scope.OUTPUT, output.getName());
             if (typed) {
-                int contentsIndex = ProtoWriter.startField(target, InferOutputTensor.CONTENTS_FIELD_NUMBER);
-                writeContents(output.getDataType(), output.getData(), target);
-                ProtoWriter.endField(target, contentsIndex);
+                int contentsIndex = writer.startField(InferOutputTensor.CONTENTS_FIELD_NUMBER);
+                writeContents(writer, output.getDataType(), output.getData());
+                writer.endField(contentsIndex);
             }
-            ProtoWriter.endField(target, outputIndex);
+            writer.endField(outputIndex);
         }
         for (int index = 0; !typed && index < outputs.size(); index++) {
-            writeBytes(
-                    target,
+            writer.writeBytesField(
                     ModelInferResponse.RAW_OUTPUT_CONTENTS_FIELD_NUMBER,
                     outputs.get(index).getData());
         }
+        writer.flush();
     }
 
-    private static void writeValues(ByteBuf target, int fieldNumber, Map<String, Object> values) {
-        for (Map.Entry<String, Object> entry : values.entrySet()) {
-            int entryIndex = ProtoWriter.startField(target, fieldNumber);
-            ProtoWriter.writeText(target, MAP_KEY, entry.getKey());
-            writeBytes(
-                    target,
-                    MAP_VALUE,
-                    ByteBuffer.wrap(GrpcParameters.encodeValue(entry.getValue()).toByteArray()));
-            ProtoWriter.endField(target, entryIndex);
+    private static void writeValues(
+            ProtoWriter writer, int fieldNumber, List<Parameter> parameters, Scope scope, String tensorName) {
+        if (parameters.isEmpty()) {
+            return;
         }
+        Parameter.selectValues(parameters, scope, tensorName).forEach((key, value) -> {
+            int entryIndex = writer.startField(fieldNumber);
+            writer.writeText(MAP_KEY, key);
+            writer.writeBytesField(
+                    MAP_VALUE, ByteBuffer.wrap(GrpcParameters.encodeValue(value).toByteArray()));
+            writer.endField(entryIndex);
+        });
     }
 
-    private static void writeParameter(ByteBuf target, String key, String value) {
-        int entryIndex = ProtoWriter.startField(target, ModelInferResponse.PARAMETERS_FIELD_NUMBER);
-        ProtoWriter.writeText(target, MAP_KEY, key);
-        int valueIndex = ProtoWriter.startField(target, MAP_VALUE);
-        ProtoWriter.writeText(target, InferParameter.STRING_PARAM_FIELD_NUMBER, value);
-        ProtoWriter.endField(target, valueIndex);
-        ProtoWriter.endField(target, entryIndex);
+    private static void writeParameter(ProtoWriter writer, String key, String value) {
+        int entryIndex = writer.startField(ModelInferResponse.PARAMETERS_FIELD_NUMBER);
+        writer.writeAsciiField(MAP_KEY, key);
+        int valueIndex = writer.startField(MAP_VALUE);
+        writer.writeText(InferParameter.STRING_PARAM_FIELD_NUMBER, value);
+        writer.endField(valueIndex);
+        writer.endField(entryIndex);
     }
 
-    private static void writeParameter(ByteBuf target, String key, long value) {
+    private static void writeParameter(ProtoWriter writer, String key, long value) {
         int valueBytes = CodedOutputStream.computeInt64Size(InferParameter.INT64_PARAM_FIELD_NUMBER, value);
         // The key is short and ASCII, so both fields of the entry have a header of the same size.
-        ProtoWriter.writeFieldHeader(
-                target, ModelInferResponse.PARAMETERS_FIELD_NUMBER, 2 * TEXT_HEADER_BYTES + key.length() + valueBytes);
-        ProtoWriter.writeText(target, MAP_KEY, key);
-        ProtoWriter.writeFieldHeader(target, MAP_VALUE, valueBytes);
-        ProtoWriter.writeVarint(target.writeByte(InferParameter.INT64_PARAM_FIELD_NUMBER << 3), value);
+        writer.writeFieldHeader(
+                ModelInferResponse.PARAMETERS_FIELD_NUMBER, 2 * TEXT_HEADER_BYTES + key.length() + valueBytes);
+        writer.writeAsciiField(MAP_KEY, key);
+        writer.writeFieldHeader(MAP_VALUE, valueBytes);
+        writer.writeVarintField(InferParameter.INT64_PARAM_FIELD_NUMBER, value);
     }
 
-    private static void writeContents(DataType dataType, ByteBuffer data, ByteBuf target) {
+    private static void writeContents(ProtoWriter writer, DataType dataType, ByteBuffer data) {
         int fieldNumber = getContentsField(dataType);
         switch (dataType) {
             case BYTES -> {
                 while (data.hasRemaining()) {
-                    writeBytes(target, fieldNumber, Elements.readBytes(data));
+                    writer.writeBytesField(fieldNumber, Elements.readBytes(data));
                 }
             }
-            case FP32, FP64 -> writeBytes(target, fieldNumber, data);
+            case FP32, FP64 -> writer.writeBytesField(fieldNumber, data);
             default -> {
-                int startIndex = ProtoWriter.startField(target, fieldNumber);
+                int startIndex = writer.startField(fieldNumber);
                 while (data.hasRemaining()) {
-                    ProtoWriter.writeVarint(target, Elements.readInteger(dataType, data));
+                    writer.writeVarint(Elements.readInteger(dataType, data));
                 }
-                ProtoWriter.endField(target, startIndex);
+                writer.endField(startIndex);
             }
         }
-    }
-
-    private static void writeBytes(ByteBuf target, int fieldNumber, ByteBuffer value) {
-        ProtoWriter.writeFieldHeader(target, fieldNumber, value.remaining());
-        target.writeBytes(value);
     }
 }

@@ -19,7 +19,7 @@ final class InputBatch implements AutoCloseable {
     private final ByteBufAllocator allocator;
     private final int bodyBytes;
     private final Map<String, Entry> entries = new LinkedHashMap<>(2);
-    private @Nullable ByteBuf converted;
+    private @Nullable StagedWriter converted;
     private long batchBytes = Integer.BYTES;
 
     InputBatch(ByteBufAllocator allocator, int bodyBytes) {
@@ -27,27 +27,27 @@ final class InputBatch implements AutoCloseable {
         this.bodyBytes = bodyBytes;
     }
 
-    /** Returns the buffer for contents that are converted to the raw encoding, after checking its size. */
-    ByteBuf getConversionBuffer() {
+    /** Returns the writer for contents that are converted to the raw encoding. Its user calls {@link #checkSize}. */
+    StagedWriter getConversionWriter() {
         if (converted == null) {
-            converted = bodyBytes <= Limits.INLINE_BYTES
-                    ? allocator.directBuffer(bodyBytes)
-                    : allocator.compositeDirectBuffer(Integer.MAX_VALUE);
+            converted = new StagedWriter(
+                    bodyBytes <= Limits.INLINE_BYTES
+                            ? allocator.directBuffer(bodyBytes)
+                            : allocator.compositeDirectBuffer(Integer.MAX_VALUE));
         }
-        checkSize(converted.writerIndex());
         return converted;
     }
 
-    private static void checkSize(long byteCount) {
+    static void checkSize(long byteCount) {
         if (byteCount > Limits.MAX_REQUEST_BYTES) {
             throw new TooLargeException(
                     "the decoded tensors exceed the limit of " + Limits.MAX_REQUEST_BYTES + " bytes");
         }
     }
 
-    /** Adds a tensor whose contents were appended to the conversion buffer from {@code startIndex} on. */
+    /** Adds a tensor whose contents were appended with the conversion writer from {@code startIndex} on. */
     void addConverted(String name, DataType dataType, long[] shape, int startIndex) {
-        ByteBuf source = getConversionBuffer();
+        ByteBuf source = getConversionWriter().flush();
         addRaw(name, dataType, shape, source, startIndex, source.writerIndex() - startIndex);
     }
 
@@ -90,7 +90,7 @@ final class InputBatch implements AutoCloseable {
     @Override
     public void close() {
         if (converted != null) {
-            converted.release();
+            converted.target.release();
         }
     }
 }

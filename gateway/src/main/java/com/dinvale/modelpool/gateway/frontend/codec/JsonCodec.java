@@ -9,67 +9,33 @@ import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Parameter;
 import com.dinvale.modelpool.api.tensor.Parameter.Scope;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.transport.json.JsonException;
+import com.dinvale.modelpool.transport.json.JsonNumber;
+import com.dinvale.modelpool.transport.json.JsonReader;
+import com.dinvale.modelpool.transport.json.JsonReader.Kind;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.ByteBufOutputStream;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.StreamWriteFeature;
-import tools.jackson.core.TokenStreamLocation;
-import tools.jackson.core.exc.StreamConstraintsException;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.json.JsonReadFeature;
-import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * REST requests and results: JSON, optionally followed by binary tensors. The first pass reads everything but the
- * {@code data} arrays, so keys may come in any order; the second, after admission, reads those. An array
+ * {@code data} arrays, so keys may come in any order; the second, after admission, reads only those. An array
  * of one string without escapes needs no second pass.
  */
 public final class JsonCodec extends RequestCodec {
     /** Stands for a body without the header {@code Inference-Header-Content-Length}. */
     public static final int WHOLE_BODY = -1;
 
-    /** Applies to an element of a {@code BYTES} tensor. */
-    static final int MAX_STRING_LENGTH = 16 << 20;
-
     /** Approximates the objects that describe one tensor, without its name and shape. */
     private static final int TENSOR_OVERHEAD_BYTES = 128;
 
     /** Larger descriptions of tensors are not kept on the heap during admission, but read again. */
     private static final int MAX_KEPT_HEAD_BYTES = 8 << 10;
-
-    private static final JsonFactory FACTORY = createFactory(MAX_STRING_LENGTH);
-
-    /** The first pass skips long strings, so its limit bounds the heap that any other token takes. */
-    private static final JsonFactory HEAD_FACTORY = createFactory(64 << 10);
-
-    private static JsonFactory createFactory(int maxStringLength) {
-        return JsonFactory.builder()
-                .recyclerPool(JsonRecyclerPools.threadLocalPool())
-                .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-                .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-                .streamReadConstraints(StreamReadConstraints.builder()
-                        .maxStringLength(maxStringLength)
-                        .maxNameLength(Limits.MAX_TEXT_BYTES)
-                        .build())
-                .build();
-    }
 
     private static final class Input {
         String name = "";
@@ -78,15 +44,16 @@ public final class JsonCodec extends RequestCodec {
         DataType dataType;
 
         long @Nullable [] shape;
-        boolean hasData;
-        long binaryBytes = -1;
-        /** The offset of the opening quote if {@code data} is a single string, else -1. */
-        int quoteIndex = -1;
-        /** The length of that string if the body has it in the raw encoding of {@code BYTES}, else -1. */
-        int plainBytes = -1;
 
-        int convertedIndex;
-        int convertedBytes;
+        /** Where the array {@code data} starts; -1 without one. */
+        int dataOffset = -1;
+
+        long binaryBytes = -1;
+
+        /** Where the text starts if {@code data} is a single string that the body has as plain UTF-8; otherwise -1. */
+        int textIndex = -1;
+
+        int textBytes;
     }
 
     private final int requestJsonBytes;
@@ -104,6 +71,9 @@ public final class JsonCodec extends RequestCodec {
     /** The first pass only measures the parameters for the model, so that a waiting request holds none on the heap. */
     private boolean readsParameterValues;
 
+    /** The parameter {@code binary_data} of the requested output that is being read. */
+    private @Nullable Boolean outputBinaryFlag;
+
     private boolean binaryByDefault;
     private int resultJsonBytes = WHOLE_BODY;
 
@@ -112,10 +82,6 @@ public final class JsonCodec extends RequestCodec {
         this.modelName = modelName;
         this.modelVersion = modelVersion;
         this.requestJsonBytes = requestJsonBytes;
-    }
-
-    public static JsonGenerator createGenerator(ByteBuf target) {
-        return FACTORY.createGenerator(ObjectWriteContext.empty(), (OutputStream) new ByteBufOutputStream(target));
     }
 
     /** Returns the length of the result's JSON part, or {@link #WHOLE_BODY} if it has no binary tensor. */
@@ -139,7 +105,7 @@ public final class JsonCodec extends RequestCodec {
                     + ", but the body has " + body.readableBytes() + " bytes");
         }
         if (requestJsonBytes != 0) {
-            parseObject(HEAD_FACTORY, body, this::readRequest);
+            readRequest(body);
         }
         needsLongConversion = requestJsonBytes == 0 || !isHeadSmall(body.readableBytes());
         for (Input input : inputs) {
@@ -176,176 +142,184 @@ public final class JsonCodec extends RequestCodec {
         return requestJsonBytes == 0;
     }
 
-    private void parseObject(JsonFactory factory, ByteBuf body, Consumer<JsonParser> reader) {
-        InputStream json = new ByteBufInputStream(body.slice(0, getJsonBytes(body.readableBytes())));
-        // A factory keeps the keys that its parsers have read, so each parser gets a copy without any.
-        try (JsonParser parser = new BoundedJsonParser(factory.copy().createParser(ObjectReadContext.empty(), json))) {
-            parser.nextToken();
-            checkToken(parser, JsonToken.START_OBJECT, "the body must be a JSON object");
-            reader.accept(parser);
-            if (parser.nextToken() != null) {
-                throw new InvalidInputException("the body continues after its JSON object");
-            }
-        } catch (JacksonException e) {
-            if (e instanceof StreamConstraintsException) {
-                throw new TooLargeException("the JSON body exceeds a limit: " + e.getOriginalMessage(), e);
-            }
-            throw new InvalidInputException("the body is not valid JSON: " + e.getOriginalMessage(), e);
-        }
+    private JsonReader createReader(ByteBuf body) {
+        return new JsonReader(body, getJsonBytes(body.readableBytes()));
     }
 
-    private static void checkToken(JsonParser parser, JsonToken expected, String message) {
-        if (parser.currentToken() != expected) {
-            throw new InvalidInputException(message);
+    private static InvalidInputException convertError(JsonException error) {
+        return error.exceedsLimit()
+                ? new TooLargeException("the JSON body exceeds a limit: " + error.getMessage(), error)
+                : new InvalidInputException("the body is not valid JSON: " + error.getMessage(), error);
+    }
+
+    private static void startObject(JsonReader reader, String description) {
+        if (reader.peekKind() != Kind.OBJECT) {
+            throw new InvalidInputException(description + " must be a JSON object");
         }
+        reader.startObject();
+    }
+
+    private static void startArray(JsonReader reader, String key) {
+        if (reader.peekKind() != Kind.ARRAY) {
+            throw new InvalidInputException("'" + key + "' must be an array");
+        }
+        reader.startArray();
     }
 
     /** Moves to the next value of an object that is not null, and returns its key; returns null at the end. */
-    private static @Nullable String readKey(JsonParser parser) {
-        String key = parser.nextName();
-        while (key != null && parser.nextToken() == JsonToken.VALUE_NULL) {
-            key = parser.nextName();
+    private static @Nullable String readKey(JsonReader reader) {
+        String key = reader.readKey();
+        while (key != null && reader.peekKind() == Kind.NULL) {
+            reader.skipValue();
+            key = reader.readKey();
         }
         return key;
     }
 
-    private static String readText(JsonParser parser, String key) {
-        String text = parser.currentToken() == JsonToken.VALUE_STRING
-                ? BoundedJsonParser.readShortText(parser, Limits.MAX_TEXT_BYTES)
-                : null;
-        // Encoding replaces an unpaired surrogate.
-        if (text == null || !text.equals(new String(text.getBytes(UTF_8), UTF_8))) {
+    private static String readText(JsonReader reader, String key) {
+        String text = reader.peekKind() == Kind.STRING ? reader.readString(Limits.MAX_TEXT_BYTES) : null;
+        if (text == null || hasUnpairedSurrogate(text)) {
             throw new InvalidInputException("'" + key + "' must be a string of at most " + Limits.MAX_TEXT_BYTES
                     + " characters, without an unpaired surrogate");
         }
         return text;
     }
 
-    private static long readSize(JsonParser parser, String key) {
-        if (parser.currentToken() != JsonToken.VALUE_NUMBER_INT || parser.getLongValue() < 0) {
+    private static boolean hasUnpairedSurrogate(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (Character.isSurrogate(text.charAt(index))) {
+                return !UTF_8.newEncoder().canEncode(text);
+            }
+        }
+        return false;
+    }
+
+    /** Returns -1 for any value but an integer. */
+    private static long readInteger(JsonReader reader) {
+        JsonNumber number = reader.peekKind() == Kind.NUMBER ? reader.readNumber() : null;
+        return number != null && number.isLong() ? number.getLong() : -1;
+    }
+
+    private static long readSize(JsonReader reader, String key) {
+        long size = readInteger(reader);
+        if (size < 0) {
             throw new InvalidInputException("'" + key + "' takes only non-negative integers");
         }
-        return parser.getLongValue();
+        return size;
     }
 
-    private static boolean readFlag(JsonParser parser, String key) {
-        if (!parser.currentToken().isBoolean()) {
+    private static boolean readFlag(JsonReader reader, String key) {
+        if (reader.peekKind() != Kind.BOOLEAN) {
             throw new InvalidInputException("parameter '" + key + "' must be true or false");
         }
-        return parser.getBooleanValue();
+        return reader.readBoolean();
     }
 
-    private void readRequest(JsonParser parser) {
+    private void readRequest(ByteBuf body) {
         parameterBytes = 0;
-        for (String key = readKey(parser); key != null; key = readKey(parser)) {
-            switch (key) {
-                case "id" -> requestId = readText(parser, key);
-                case "parameters" ->
-                    addParameters(
-                            Scope.MESSAGE, "", readParameters(parser, Scope.MESSAGE, name -> readOption(parser, name)));
-                case "inputs" -> {
-                    checkToken(parser, JsonToken.START_ARRAY, "'inputs' must be an array");
-                    while (parser.nextToken() != JsonToken.END_ARRAY) {
-                        Limits.checkTensorCount(key, inputs.size());
-                        inputs.add(readInput(parser));
-                    }
-                }
-                case "outputs" -> {
-                    checkToken(parser, JsonToken.START_ARRAY, "'outputs' must be an array");
-                    while (parser.nextToken() != JsonToken.END_ARRAY) {
-                        readRequestedOutput(parser);
-                    }
-                }
-                default -> parser.skipChildren();
+        try {
+            JsonReader reader = createReader(body);
+            if (reader.isAtEnd()) {
+                throw new InvalidInputException("the body must be a JSON object, but is empty");
             }
+            startObject(reader, "the body");
+            for (String key = readKey(reader); key != null; key = readKey(reader)) {
+                readRequestEntry(reader, key);
+            }
+            if (!reader.isAtEnd()) {
+                throw new InvalidInputException("the body continues after its JSON object");
+            }
+        } catch (JsonException e) {
+            throw convertError(e);
         }
     }
 
-    private void readOption(JsonParser parser, String key) {
+    private void readRequestEntry(JsonReader reader, String key) {
         switch (key) {
-            case "timeout" ->
-                setTimeoutMicros(parser.currentToken() == JsonToken.VALUE_NUMBER_INT ? parser.getLongValue() : -1);
-            case "binary_data_output" -> binaryByDefault = readFlag(parser, key);
-            default -> {}
+            case "id" -> requestId = readText(reader, key);
+            case "parameters" -> addParameters(Scope.MESSAGE, "", readParameters(reader, Scope.MESSAGE, null, null));
+            case "inputs" -> {
+                startArray(reader, key);
+                while (reader.findElement()) {
+                    Limits.checkTensorCount(key, inputs.size());
+                    inputs.add(readInput(reader));
+                }
+            }
+            case "outputs" -> {
+                startArray(reader, key);
+                while (reader.findElement()) {
+                    readRequestedOutput(reader);
+                }
+            }
+            default -> reader.skipValue();
         }
     }
 
-    /** Returns the parameters for the model, and passes each other key to {@code optionReader} at its value. */
-    private Map<String, Object> readParameters(JsonParser parser, Scope scope, Consumer<String> optionReader) {
-        checkToken(parser, JsonToken.START_OBJECT, "'parameters' must be an object");
-        Map<String, Object> values = new LinkedHashMap<>();
-        long startOffset = getTokenOffset(parser);
+    /** Returns {@code earlierValues} with the parameters for the model; null if there are none. */
+    private @Nullable Map<String, Object> readParameters(
+            JsonReader reader, Scope scope, @Nullable Input input, @Nullable Map<String, Object> earlierValues) {
+        int startOffset = reader.getOffset();
+        startObject(reader, "'parameters'");
+        Map<String, Object> values = earlierValues;
         boolean hasModelParameter = false;
-        for (String key = readKey(parser); key != null; key = readKey(parser)) {
-            if (!isForModel(scope, key)) {
-                optionReader.accept(key);
-                skipParameter(parser, key);
-                continue;
-            }
-            hasModelParameter = true;
-            if (readsParameterValues) {
-                values.put(key, JsonParameters.readValue(parser));
+        for (String key = readKey(reader); key != null; key = readKey(reader)) {
+            if (input != null && key.equals("binary_data_size")) {
+                input.binaryBytes = readSize(reader, key);
+            } else if (scope == Scope.OUTPUT && key.equals("binary_data")) {
+                outputBinaryFlag = readFlag(reader, key);
+            } else if (scope == Scope.MESSAGE && key.equals("binary_data_output")) {
+                binaryByDefault = readFlag(reader, key);
+            } else if (scope == Scope.MESSAGE && key.equals("timeout")) {
+                setTimeoutMicros(readInteger(reader));
+            } else if (!isForModel(scope, key)) {
+                skipParameter(reader, key);
+            } else if (readsParameterValues) {
+                hasModelParameter = true;
+                values = values == null ? new LinkedHashMap<>() : values;
+                values.put(key, JsonParameters.readValue(reader));
             } else {
-                parser.skipChildren();
+                hasModelParameter = true;
+                reader.skipValue();
             }
         }
-        parameterBytes += hasModelParameter ? getTokenOffset(parser) - startOffset : 0;
+        parameterBytes += hasModelParameter ? reader.getOffset() - 1 - startOffset : 0;
         return values;
     }
 
-    /** The parser counts characters instead of bytes in a body that is not UTF-8. */
-    private static long getTokenOffset(JsonParser parser) {
-        TokenStreamLocation location = parser.currentTokenLocation();
-        return Math.max(location.getByteOffset(), location.getCharOffset());
+    private void addParameters(Scope scope, String tensorName, @Nullable Map<String, Object> values) {
+        if (values != null) {
+            values.forEach((key, value) -> addParameter(scope, tensorName, key, () -> value));
+        }
     }
 
-    private void addParameters(Scope scope, String tensorName, Map<String, Object> values) {
-        values.forEach((key, value) -> addParameter(scope, tensorName, key, () -> value));
-    }
-
-    private static void skipParameter(JsonParser parser, String key) {
-        boolean unset = !UNSUPPORTED_PARAMETERS.contains(key)
-                || switch (parser.currentToken()) {
-                    case VALUE_FALSE -> true;
-                    case VALUE_NUMBER_INT -> parser.getString().equals("0");
-                    case VALUE_STRING -> BoundedJsonParser.readShortText(parser, 0) != null;
-                    default -> false;
-                };
+    private static void skipParameter(JsonReader reader, String key) {
+        if (!UNSUPPORTED_PARAMETERS.contains(key)) {
+            reader.skipValue();
+            return;
+        }
+        boolean unset = switch (reader.peekKind()) {
+            case BOOLEAN -> !reader.readBoolean();
+            case NUMBER -> readInteger(reader) == 0;
+            case STRING -> reader.readString(0) != null;
+            default -> false;
+        };
         if (!unset) {
             checkParameter(key);
         }
-        parser.skipChildren();
     }
 
-    private Input readInput(JsonParser parser) {
-        checkToken(parser, JsonToken.START_OBJECT, "each entry of 'inputs' must be an object");
+    private Input readInput(JsonReader reader) {
+        startObject(reader, "each entry of 'inputs'");
         Input input = new Input();
-        Map<String, Object> parameters = new LinkedHashMap<>();
-        for (String key = readKey(parser); key != null; key = readKey(parser)) {
+        Map<String, Object> parameters = null;
+        for (String key = readKey(reader); key != null; key = readKey(reader)) {
             switch (key) {
-                case "name" -> input.name = readText(parser, key);
-                case "datatype" -> input.dataType = DataType.parseName(readText(parser, key));
-                case "shape" -> {
-                    checkToken(parser, JsonToken.START_ARRAY, "'shape' must be an array");
-                    long[] shape = {};
-                    while (parser.nextToken() != JsonToken.END_ARRAY) {
-                        shape = Arrays.copyOf(shape, Math.min(shape.length, Tensor.MAX_RANK) + 1);
-                        shape[shape.length - 1] = readSize(parser, key);
-                    }
-                    input.shape = shape;
-                }
-                case "parameters" ->
-                    parameters.putAll(readParameters(parser, Scope.INPUT, name -> {
-                        if (name.equals("binary_data_size")) {
-                            input.binaryBytes = readSize(parser, name);
-                        }
-                    }));
-                case "data" -> {
-                    checkToken(parser, JsonToken.START_ARRAY, "'data' must be an array");
-                    input.hasData = true;
-                    input.quoteIndex = JsonElements.skipArray(parser);
-                }
-                default -> parser.skipChildren();
+                case "name" -> input.name = readText(reader, key);
+                case "datatype" -> input.dataType = DataType.parseName(readText(reader, key));
+                case "shape" -> input.shape = readShape(reader);
+                case "parameters" -> parameters = readParameters(reader, Scope.INPUT, input, parameters);
+                case "data" -> skimData(reader, input);
+                default -> reader.skipValue();
             }
         }
         addParameters(Scope.INPUT, input.name, parameters);
@@ -353,30 +327,53 @@ public final class JsonCodec extends RequestCodec {
         return input;
     }
 
-    private void readRequestedOutput(JsonParser parser) {
-        checkToken(parser, JsonToken.START_OBJECT, "each entry of 'outputs' must be an object");
+    private static long[] readShape(JsonReader reader) {
+        startArray(reader, "shape");
+        long[] shape = {};
+        while (reader.findElement()) {
+            shape = Arrays.copyOf(shape, Math.min(shape.length, Tensor.MAX_RANK) + 1);
+            shape[shape.length - 1] = readSize(reader, "shape");
+        }
+        return shape;
+    }
+
+    private static void skimData(JsonReader reader, Input input) {
+        input.dataOffset = reader.getOffset();
+        input.textIndex = -1;
+        startArray(reader, "data");
+        if (!reader.findElement()) {
+            return;
+        }
+        if (reader.peekKind() == Kind.STRING) {
+            int textIndex = reader.getOffset() + 1;
+            boolean plain = reader.readString(null) && reader.isUtf8();
+            input.textBytes = reader.getOffset() - 1 - textIndex;
+            if (!reader.findElement()) {
+                input.textIndex = plain ? textIndex : -1;
+                return;
+            }
+        }
+        reader.skimArray();
+    }
+
+    private void readRequestedOutput(JsonReader reader) {
+        startObject(reader, "each entry of 'outputs'");
         String name = "";
-        List<Boolean> binaryFlags = new ArrayList<>(1);
-        Map<String, Object> parameters = new LinkedHashMap<>();
-        for (String key = readKey(parser); key != null; key = readKey(parser)) {
+        outputBinaryFlag = null;
+        Map<String, Object> parameters = null;
+        for (String key = readKey(reader); key != null; key = readKey(reader)) {
             switch (key) {
-                case "name" -> name = readText(parser, key);
-                case "parameters" ->
-                    parameters.putAll(readParameters(parser, Scope.OUTPUT, option -> {
-                        if (option.equals("binary_data")) {
-                            binaryFlags.clear();
-                            binaryFlags.add(readFlag(parser, option));
-                        }
-                    }));
-                default -> parser.skipChildren();
+                case "name" -> name = readText(reader, key);
+                case "parameters" -> parameters = readParameters(reader, Scope.OUTPUT, null, parameters);
+                default -> reader.skipValue();
             }
         }
         int index = addRequestedOutput(name);
         addParameters(Scope.OUTPUT, name, parameters);
         countTensorHead(name, 0);
-        if (!binaryFlags.isEmpty()) {
+        if (outputBinaryFlag != null) {
             flaggedOutputs.set(index);
-            binaryOutputs.set(index, binaryFlags.getFirst());
+            binaryOutputs.set(index, outputBinaryFlag);
         }
     }
 
@@ -387,38 +384,31 @@ public final class JsonCodec extends RequestCodec {
             return;
         }
         if (tensorHeadsDiscarded) {
-            parseObject(HEAD_FACTORY, body, this::readRequest);
+            readRequest(body);
         }
-        boolean needsConversion = false;
-        for (Input input : inputs) {
-            if (input.dataType == DataType.BYTES) {
-                input.plainBytes = JsonElements.measurePlainText(body, input.quoteIndex);
-            }
-            needsConversion |= input.hasData && input.plainBytes < 0;
-        }
-        if (needsConversion) {
-            parseObject(FACTORY, body, parser -> convertData(parser, body, batch));
-        }
+        JsonReader reader = null;
         int binaryIndex = getJsonBytes(body.readableBytes());
         for (Input input : inputs) {
-            if (input.dataType == null || input.shape == null || input.hasData == (input.binaryBytes >= 0)) {
+            if (input.dataType == null || input.shape == null || (input.dataOffset >= 0) == (input.binaryBytes >= 0)) {
                 throw new InvalidInputException("input '" + input.name
                         + "' needs 'datatype', 'shape', and either 'data' or the parameter 'binary_data_size'");
             }
-            if (input.plainBytes >= 0) {
+            if (input.textIndex >= 0 && input.dataType == DataType.BYTES) {
                 // The element's length overwrites the end of "data":[", so that the text needs no copy.
-                int lengthIndex = input.quoteIndex + 1 - Integer.BYTES;
-                body.setIntLE(lengthIndex, input.plainBytes);
+                int lengthIndex = input.textIndex - Integer.BYTES;
+                body.setIntLE(lengthIndex, input.textBytes);
                 batch.addRaw(
-                        input.name, input.dataType, input.shape, body, lengthIndex, Integer.BYTES + input.plainBytes);
-            } else if (input.hasData) {
-                batch.addRaw(
-                        input.name,
-                        input.dataType,
-                        input.shape,
-                        batch.getConversionBuffer(),
-                        input.convertedIndex,
-                        input.convertedBytes);
+                        input.name, input.dataType, input.shape, body, lengthIndex, Integer.BYTES + input.textBytes);
+            } else if (input.dataOffset >= 0) {
+                int startIndex = batch.getConversionWriter().getIndex();
+                try {
+                    reader = reader == null ? createReader(body) : reader;
+                    reader.skipTo(input.dataOffset);
+                    JsonElements.readArray(reader, input.name, input.dataType, input.shape, batch);
+                } catch (JsonException e) {
+                    throw convertError(e);
+                }
+                batch.addConverted(input.name, input.dataType, input.shape, startIndex);
             } else if (input.binaryBytes > body.writerIndex() - binaryIndex) {
                 throw new InvalidInputException(
                         "'binary_data_size' of input '" + input.name + "' is " + input.binaryBytes + ", but only "
@@ -434,28 +424,6 @@ public final class JsonCodec extends RequestCodec {
         }
     }
 
-    /** The second pass, over a structure that the first has validated. */
-    private void convertData(JsonParser parser, ByteBuf body, InputBatch batch) {
-        int inputIndex = 0;
-        for (String key = readKey(parser); key != null; key = readKey(parser)) {
-            while (key.equals("inputs") && parser.nextToken() != JsonToken.END_ARRAY) {
-                Input input = inputs.get(inputIndex++);
-                for (String inputKey = readKey(parser); inputKey != null; inputKey = readKey(parser)) {
-                    if (inputKey.equals("data")
-                            && input.dataType != null
-                            && input.shape != null
-                            && input.plainBytes < 0) {
-                        input.convertedIndex = batch.getConversionBuffer().writerIndex();
-                        JsonElements.readArray(parser, body, input.name, input.dataType, input.shape, batch);
-                        input.convertedBytes = batch.getConversionBuffer().writerIndex() - input.convertedIndex;
-                    }
-                    parser.skipChildren();
-                }
-            }
-            parser.skipChildren();
-        }
-    }
-
     /** Reads a body without a JSON part, whose length determines the variable dimension of the model's only input. */
     private void readRawBody(ByteBuf body, InputBatch batch) {
         if (signature == null || signature.getInputsCount() != 1) {
@@ -467,7 +435,8 @@ public final class JsonCodec extends RequestCodec {
         TensorSpec input = signature.getInputs(0);
         DataType dataType = DataType.parseName(input.getDatatype());
         if (dataType == DataType.BYTES) {
-            batch.getConversionBuffer().writeIntLE(body.readableBytes()).writeBytes(body, 0, body.readableBytes());
+            batch.getConversionWriter().writeLittleEndian(body.readableBytes(), Integer.BYTES);
+            batch.getConversionWriter().writeBytes(body, 0, body.readableBytes());
             batch.addConverted(input.getName(), dataType, new long[] {1}, 0);
             return;
         }
@@ -496,51 +465,73 @@ public final class JsonCodec extends RequestCodec {
     @Override
     void writeOutputs(String digest, List<Tensor> outputs, List<Parameter> parameters, ByteBuf target) {
         int startIndex = target.writerIndex();
-        try (JsonGenerator json = createGenerator(target)) {
-            json.writeStartObject()
-                    .writeStringProperty("model_name", modelName)
-                    .writeStringProperty("model_version", digest);
-            if (!requestId.isEmpty()) {
-                json.writeStringProperty("id", requestId);
-            }
-            json.writeObjectPropertyStart("parameters")
-                    .writeStringProperty("digest", digest)
-                    .writeStringProperty(RequestTrace.WORKER, trace.worker())
-                    .writeNumberProperty(RequestTrace.ATTEMPTS, trace.attemptCount())
-                    .writeNumberProperty(RequestTrace.GATEWAY_MICROS, trace.gatewayMicros())
-                    .writeNumberProperty(RequestTrace.QUEUE_MICROS, trace.queueMicros())
-                    .writeNumberProperty(RequestTrace.MODEL_MICROS, trace.modelMicros());
-            JsonParameters.writeValues(json, Parameter.selectValues(parameters, Scope.MESSAGE, ""));
-            json.writeEndObject();
-            json.writeArrayPropertyStart("outputs");
-            for (int index = 0; index < outputs.size(); index++) {
-                Tensor output = outputs.get(index);
-                long[] shape = output.getShape();
-                json.writeStartObject()
-                        .writeStringProperty("name", output.getName())
-                        .writeStringProperty("datatype", output.getDataType().name());
-                json.writeName("shape").writeArray(shape, 0, shape.length);
-                Map<String, Object> values = Parameter.selectValues(parameters, Scope.OUTPUT, output.getName());
-                if (isBinary(index)) {
-                    values.put("binary_data_size", (long) output.getByteCount());
-                }
-                if (!values.isEmpty()) {
-                    JsonParameters.writeValues(json.writeObjectPropertyStart("parameters"), values);
-                    json.writeEndObject();
-                }
-                if (!isBinary(index)) {
-                    JsonElements.writeArray(json.writeName("data"), output);
-                }
-                json.writeEndObject();
-            }
-            json.writeEndArray().writeEndObject();
+        JsonWriter json = new JsonWriter(target);
+        json.writeAscii("{\"model_name\":");
+        json.writeString(modelName);
+        json.writeAscii(",\"model_version\":");
+        json.writeString(digest);
+        if (!requestId.isEmpty()) {
+            json.writeAscii(",\"id\":");
+            json.writeString(requestId);
         }
-        int jsonBytes = target.writerIndex() - startIndex;
+        json.writeAscii(",\"parameters\":{\"digest\":");
+        json.writeString(digest);
+        json.writeAscii(",\"" + RequestTrace.WORKER + "\":");
+        json.writeString(trace.worker());
+        json.writeAscii(",\"" + RequestTrace.ATTEMPTS + "\":");
+        json.writeInteger(trace.attemptCount());
+        json.writeAscii(",\"" + RequestTrace.GATEWAY_MICROS + "\":");
+        json.writeInteger(trace.gatewayMicros());
+        json.writeAscii(",\"" + RequestTrace.QUEUE_MICROS + "\":");
+        json.writeInteger(trace.queueMicros());
+        json.writeAscii(",\"" + RequestTrace.MODEL_MICROS + "\":");
+        json.writeInteger(trace.modelMicros());
+        if (!parameters.isEmpty()) {
+            JsonParameters.writeValues(json, ",", Parameter.selectValues(parameters, Scope.MESSAGE, ""));
+        }
+        json.writeAscii("},\"outputs\":[");
+        for (int index = 0; index < outputs.size(); index++) {
+            json.writeAscii(index == 0 ? "{\"name\":" : ",{\"name\":");
+            writeOutput(json, outputs.get(index), isBinary(index), parameters);
+        }
+        json.writeAscii("]}");
+        int jsonBytes = json.getIndex() - startIndex;
         for (int index = 0; index < outputs.size(); index++) {
             if (isBinary(index)) {
                 resultJsonBytes = jsonBytes;
-                target.writeBytes(outputs.get(index).getData());
+                json.writeBytes(outputs.get(index).getData());
             }
         }
+        json.flush();
+    }
+
+    /** Writes the rest of an output's object, from the value of its name on. */
+    private static void writeOutput(JsonWriter json, Tensor output, boolean binary, List<Parameter> parameters) {
+        json.writeString(output.getName());
+        json.writeAscii(",\"datatype\":\"");
+        json.writeAscii(output.getDataType().name());
+        json.writeAscii("\",\"shape\":[");
+        long[] shape = output.getShape();
+        for (int index = 0; index < shape.length; index++) {
+            json.writeAscii(index == 0 ? "" : ",");
+            json.writeInteger(shape[index]);
+        }
+        json.writeByte(']');
+        Map<String, Object> values =
+                parameters.isEmpty() ? Map.of() : Parameter.selectValues(parameters, Scope.OUTPUT, output.getName());
+        if (binary) {
+            json.writeAscii(",\"parameters\":{\"binary_data_size\":");
+            json.writeInteger(output.getByteCount());
+            JsonParameters.writeValues(json, ",", values);
+            json.writeAscii("}}");
+            return;
+        }
+        if (!values.isEmpty()) {
+            JsonParameters.writeValues(json, ",\"parameters\":{", values);
+            json.writeByte('}');
+        }
+        json.writeAscii(",\"data\":");
+        JsonElements.writeArray(json, output);
+        json.writeByte('}');
     }
 }

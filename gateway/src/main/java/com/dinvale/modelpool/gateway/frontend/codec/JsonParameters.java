@@ -3,56 +3,84 @@ package com.dinvale.modelpool.gateway.frontend.codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.tensor.Parameter;
-import io.netty.buffer.ByteBuf;
+import com.dinvale.modelpool.transport.json.JsonNumber;
+import com.dinvale.modelpool.transport.json.JsonReader;
 import io.netty.buffer.Unpooled;
 import java.util.Map;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
+import java.util.Objects;
 
 /** Converts the value of a {@link Parameter} from and to JSON. */
 final class JsonParameters {
     private JsonParameters() {}
 
-    /** Consumes the value at the parser's token, which is not null. */
-    static Object readValue(JsonParser parser) {
-        return switch (parser.currentToken()) {
-            case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
-            case VALUE_NUMBER_INT -> Parameter.parseNumber(parser.getString());
-            case VALUE_NUMBER_FLOAT ->
-                parser.isNaN() ? parser.getDoubleValue() : Parameter.parseNumber(parser.getString());
-            case VALUE_STRING -> parser.getString();
-            default -> copyStructure(parser);
+    /** Consumes the next value, which is not null, and whose size has been checked. */
+    static Object readValue(JsonReader reader) {
+        return switch (reader.peekKind()) {
+            case BOOLEAN -> reader.readBoolean();
+            case NUMBER -> {
+                JsonNumber number = reader.readNumber();
+                yield number.isFinite() ? Parameter.parseNumber(number.getText()) : number.getDouble();
+            }
+            case STRING -> readString(reader);
+            default -> {
+                JsonWriter json = new JsonWriter(Unpooled.buffer());
+                copyValue(reader, json);
+                yield new Parameter.Json(json.flush().toString(UTF_8));
+            }
         };
     }
 
-    /** Numbers keep their text, which a conversion could round. */
-    private static Parameter.Json copyStructure(JsonParser parser) {
-        ByteBuf text = Unpooled.buffer();
-        try (JsonGenerator json = JsonCodec.createGenerator(text)) {
-            for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
-                if (token.isNumeric()) {
-                    json.writeNumber(parser.getString());
-                } else {
-                    json.copyCurrentEvent(parser);
-                }
-                if (json.streamWriteContext().inRoot()) {
-                    break;
-                }
-            }
-        }
-        return new Parameter.Json(text.toString(UTF_8));
+    private static String readString(JsonReader reader) {
+        return Objects.requireNonNull(reader.readString(Integer.MAX_VALUE));
     }
 
-    static void writeValues(JsonGenerator json, Map<String, Object> values) {
+    /** Numbers keep their text, which a conversion could round. */
+    private static void copyValue(JsonReader reader, JsonWriter json) {
+        String separator = "";
+        switch (reader.peekKind()) {
+            case OBJECT -> {
+                reader.startObject();
+                json.writeByte('{');
+                for (String key = reader.readKey(); key != null; key = reader.readKey(), separator = ",") {
+                    json.writeAscii(separator);
+                    json.writeString(key);
+                    json.writeByte(':');
+                    copyValue(reader, json);
+                }
+                json.writeByte('}');
+            }
+            case ARRAY -> {
+                reader.startArray();
+                json.writeByte('[');
+                for (; reader.findElement(); separator = ",") {
+                    json.writeAscii(separator);
+                    copyValue(reader, json);
+                }
+                json.writeByte(']');
+            }
+            case STRING -> json.writeString(readString(reader));
+            case NUMBER -> json.writeRaw(reader.readNumber().getText());
+            case BOOLEAN -> json.writeAscii(Boolean.toString(reader.readBoolean()));
+            case NULL -> {
+                reader.skipValue();
+                json.writeAscii("null");
+            }
+        }
+    }
+
+    /** Writes the entries of an object, the first one after {@code firstSeparator}. */
+    static void writeValues(JsonWriter json, String firstSeparator, Map<String, Object> values) {
+        String separator = firstSeparator;
         for (Map.Entry<String, Object> entry : values.entrySet()) {
-            json.writeName(entry.getKey());
+            json.writeAscii(separator);
+            separator = ",";
+            json.writeString(entry.getKey());
+            json.writeByte(':');
             switch (entry.getValue()) {
-                case Boolean flag -> json.writeBoolean(flag);
-                case Double number -> json.writeNumber(number);
-                case Number number -> json.writeNumber(number.toString());
-                case Parameter.Json value -> json.writeRawValue(value.text());
-                default -> json.writeString((String) entry.getValue());
+                case Double number -> json.writeDouble(number);
+                case Parameter.Json value -> json.writeRaw(value.text());
+                case String text -> json.writeString(text);
+                default -> json.writeAscii(entry.getValue().toString());
             }
         }
     }

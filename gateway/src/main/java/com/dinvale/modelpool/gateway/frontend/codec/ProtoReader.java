@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dinvale.modelpool.api.InvalidInputException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the fields of a protobuf message in place. The generated parser would copy tensors to the heap before
@@ -128,14 +129,28 @@ final class ProtoReader {
     /** Returns the remaining bytes as text. */
     String readText(String fieldName) {
         int byteCount = endIndex - index;
-        String text = byteCount <= ByteBufUtil.utf8MaxBytes(Limits.MAX_TEXT_BYTES)
-                        && ByteBufUtil.isText(buffer, index, byteCount, UTF_8)
-                ? buffer.toString(index, byteCount, UTF_8)
-                : null;
+        String text = byteCount <= 3 * Limits.MAX_TEXT_BYTES ? decodeText(byteCount) : null;
         if (text == null || text.length() > Limits.MAX_TEXT_BYTES) {
             throw new InvalidInputException("'" + fieldName + "' has " + byteCount
                     + " bytes, and must be UTF-8 text of at most " + Limits.MAX_TEXT_BYTES + " characters");
         }
         return text;
+    }
+
+    /** Returns null unless the bytes are UTF-8. */
+    @SuppressWarnings("deprecation") // That constructor copies ASCII without a second check.
+    private @Nullable String decodeText(int byteCount) {
+        if (byteCount == 0) {
+            return "";
+        }
+        byte[] bytes = new byte[byteCount];
+        buffer.getBytes(index, bytes);
+        int allBits = 0;
+        for (byte next : bytes) {
+            allBits |= next;
+        }
+        return allBits >= 0
+                ? new String(bytes, 0, 0, byteCount)
+                : ByteBufUtil.isText(buffer, index, byteCount, UTF_8) ? new String(bytes, UTF_8) : null;
     }
 }
