@@ -32,7 +32,6 @@ final class GatewaySelector {
     private final Rotation allGateways = new Rotation();
     private final Rotation localGateways = new Rotation();
     private final Rotation remoteGateways = new Rotation();
-    private long selectionCount;
 
     /** {@code zone} is the caller's; empty for none. */
     GatewaySelector(SlownessDetector detector, String zone) {
@@ -62,21 +61,18 @@ final class GatewaySelector {
 
     /**
      * Selects in turn among the connected gateways in the best condition, preferably in the caller's zone. A gateway is
-     * found slow only by comparison, so a few calls go to the other zones; and a full share while evidence against a local
-     * gateway builds up, which also relieves one that is overloaded.
+     * found slow only by comparison, so a few calls go to the other zones.
      */
     @Nullable
     Selection selectGateway(int bodyBytes, Predicate<Gateway> excluded) {
         if (zone.isEmpty()) {
             return allGateways.selectNext(bodyBytes, excluded);
         }
-        boolean reference = selectionCount++ % Thresholds.DEFAULT.referenceInterval() == 0;
-        Selection preferred = reference
+        Selection preferred = detector.takeReferenceCall()
                 ? remoteGateways.selectNext(bodyBytes, gateway -> isLocal(gateway) || excluded.test(gateway))
                 : localGateways.selectNext(bodyBytes, gateway -> !isLocal(gateway) || excluded.test(gateway));
         if (preferred != null
-                && preferred.condition() == Condition.HEALTHY
-                && !detector.isSuspected(preferred.gateway().getAddress())) {
+                && preferred.condition() == Condition.HEALTHY) {
             return preferred;
         }
         return allGateways.selectNext(bodyBytes, excluded);
@@ -121,7 +117,7 @@ final class GatewaySelector {
         if (isAvoidedAsDegraded(gateway, nowNanos)) {
             return Condition.DEGRADED;
         }
-        return gateway.isSilent() || detector.isAvoided(gateway.getAddress(), nowNanos)
+        return gateway.isSilent() || !detector.acceptsCall(gateway.getAddress(), nowNanos)
                 ? Condition.SLOW
                 : Condition.HEALTHY;
     }

@@ -91,11 +91,10 @@ final class Lane {
     }
 
     GatewayCounts countGateways() {
-        long nowNanos = System.nanoTime();
         List<Gateway> ready =
                 selector.getGateways().stream().filter(Gateway::isReady).toList();
         long avoidedCount = ready.stream()
-                .filter(gateway -> gateway.isSilent() || detector.isAvoided(gateway.getAddress(), nowNanos))
+                .filter(gateway -> gateway.isSilent() || detector.isAvoided(gateway.getAddress()))
                 .count();
         return new GatewayCounts(
                 selector.getGateways().size(), ready.size(), (int) avoidedCount, detector.getAvoidanceCount());

@@ -14,6 +14,8 @@ final class LatencySeries {
         long lastNanos;
         /** The mean difference between successive samples, which a steady delay does not raise. */
         double jitterNanos;
+        /** Whether the last sample has been the reference for a call in another zone. */
+        boolean compared;
     }
 
     private final Map<Address, Recent> recents = new HashMap<>();
@@ -35,6 +37,7 @@ final class LatencySeries {
             recent.jitterNanos += GAIN * (Math.abs(latencyNanos - recent.lastNanos) - recent.jitterNanos);
         }
         recent.lastNanos = latencyNanos;
+        recent.compared = false;
     }
 
     /** Records the whole latency of a result, of which {@link #recordSample} may have got only a lower bound. */

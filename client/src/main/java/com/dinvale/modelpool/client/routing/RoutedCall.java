@@ -180,6 +180,7 @@ final class RoutedCall {
             fields.add("1");
         }
         if (request.isInference()) {
+            context.detector().recordSelection(selection.gateway().getAddress(), System.nanoTime());
             context.counters().attempts.increment();
             context.counters().duplicates.add(duplicate ? 1 : 0);
             int bodyBytes = request.body().readableBytes();
@@ -371,7 +372,7 @@ final class RoutedCall {
                 nextPollAgeNanos = ageNanos + limitNanos / 2;
                 context.pollGateway().accept(gateway);
             }
-            return overdue && context.detector().isAvoided(gateway.getAddress(), nowNanos)
+            return overdue && context.detector().isAvoided(gateway.getAddress())
                     ? Condition.SLOW
                     : Condition.HEALTHY;
         }
@@ -387,7 +388,7 @@ final class RoutedCall {
             boolean overtaken = model.lastResultNanos > startClockNanos && gateway.lastResultNanos < startClockNanos;
             if (request.isInference() && (sampledAgeNanos == 0 || (overtaken && latencyNanos >= 2 * sampledAgeNanos))) {
                 sampledAgeNanos = latencyNanos;
-                context.detector().recordCall(gateway.getAddress(), model.latencies, latencyNanos, System.nanoTime());
+                context.detector().recordCall(gateway.getAddress(), context.selector().isLocal(gateway), model.latencies, latencyNanos, getTimeoutNanos(), System.nanoTime());
             }
         }
 

@@ -12,24 +12,40 @@ import org.jspecify.annotations.Nullable;
  * Finds the gateways that are slower than the others, as this caller sees them. Each latency is compared with the last
  * one of its series at another gateway, and a cumulative sum (CUSUM) collects the differences. Between equal gateways
  * these cancel out whatever their distribution, so neither a slow model nor an overload of the pool counts against one.
+ *
+ * <p>A gateway that is found slow is avoided. After a pause it is on trial: it gets one call at a time, until those have
+ * either cleared it or begun another pause.
+ *
+ * <p>A caller with a zone sends few calls to the other zones. Each of those is the reference for only one local call,
+ * because one that happened to be fast would otherwise count against all that follow it.
  */
 final class SlownessDetector {
     private static final Thresholds THRESHOLDS = Thresholds.DEFAULT;
 
     private static final class Evidence {
         final Address gateway;
+        boolean local = true;
         double units;
-        long avoidanceEndNanos;
-        long avoidanceNanos;
+        boolean avoided;
         long lastSlowNanos;
+        long pauseNanos;
+        /** While it is avoided: when it may get its next call. */
+        long nextTrialNanos;
+        /** When its last avoidance ended. */
+        long returnNanos;
 
         Evidence(Address gateway, long nowNanos) {
             this.gateway = gateway;
-            avoidanceEndNanos = nowNanos;
+            returnNanos = nowNanos;
         }
 
-        boolean isAvoided(long nowNanos) {
-            return nowNanos - avoidanceEndNanos < 0;
+        boolean isPaused(long nowNanos) {
+            return avoided && nowNanos - lastSlowNanos < pauseNanos;
+        }
+
+        void endAvoidance(long nowNanos) {
+            avoided = false;
+            returnNanos = nowNanos;
         }
     }
 
@@ -39,6 +55,10 @@ final class SlownessDetector {
     private long sampleIntervalNanos;
     private int referenceIndex;
     private long avoidanceCount;
+    /** The calls that may go to other zones as references. It is kept full unless {@link #missingReferenceCount} is above 0. */
+    private double referenceBudget = THRESHOLDS.maxReferenceBurst();
+    /** The local calls that seemed slow, and had no unused reference. */
+    private int missingReferenceCount;
 
     void addGateway(Address gateway, long nowNanos) {
         Evidence evidence = new Evidence(gateway, nowNanos);
@@ -51,87 +71,127 @@ final class SlownessDetector {
         rotation.remove(evidenceByGateway.remove(gateway));
     }
 
-    boolean isAvoided(Address gateway, long nowNanos) {
+    /** Also true during a trial. */
+    boolean isAvoided(Address gateway) {
         Evidence evidence = evidenceByGateway.get(gateway);
-        return evidence != null && evidence.isAvoided(nowNanos);
+        return evidence != null && evidence.avoided;
     }
 
-    /** Whether there is more evidence against {@code gateway} than one sample can give. */
-    boolean isSuspected(Address gateway) {
+    /** Whether {@code gateway} is not avoided, or is due for the next call of its trial. */
+    boolean acceptsCall(Address gateway, long nowNanos) {
         Evidence evidence = evidenceByGateway.get(gateway);
-        return evidence != null && evidence.units > THRESHOLDS.maxSampleUnits();
+        return evidence == null || !evidence.avoided || nowNanos - evidence.nextTrialNanos >= 0;
+    }
+
+    /** A trial continues with the call's sample, or after a timeout, because a refused call gives none. */
+    void recordSelection(Address gateway, long nowNanos) {
+        Evidence evidence = evidenceByGateway.get(gateway);
+        if (evidence != null && evidence.avoided && !evidence.isPaused(nowNanos)) {
+            evidence.nextTrialNanos = nowNanos + THRESHOLDS.maxSilenceNanos();
+        }
+    }
+
+    /** Returns whether the next call of a caller with a zone is to go to another zone. */
+    boolean takeReferenceCall() {
+        referenceBudget += 1.0 / THRESHOLDS.referenceInterval();
+        if (referenceBudget < 1 + (missingReferenceCount > 0 ? 0 : THRESHOLDS.maxReferenceBurst())) {
+            return false;
+        }
+        referenceBudget--;
+        missingReferenceCount = Math.max(0, missingReferenceCount - 1);
+        return true;
     }
 
     long getAvoidanceCount() {
         return avoidanceCount;
     }
 
-    void recordCall(Address gateway, LatencySeries series, long latencyNanos, long nowNanos) {
+    /** {@code local} says whether {@code gateway} is in the caller's zone, and {@code timeoutNanos} is the call's. */
+    void recordCall(Address gateway, boolean local, LatencySeries series, long latencyNanos, long timeoutNanos, long nowNanos) {
         Evidence evidence = evidenceByGateway.get(gateway);
         // An idle time says nothing about the rate of calls.
         sampleIntervalNanos +=
                 (Math.min(nowNanos - lastSampleNanos, THRESHOLDS.minAvoidanceNanos()) - sampleIntervalNanos) / 64;
         lastSampleNanos = nowNanos;
-        if (evidence != null) {
-            evidence.units = addSample(evidence, series, latencyNanos, nowNanos);
+        if (evidence == null) {
+            return;
+        }
+        evidence.local = local;
+        double sampleUnits = compareSample(evidence, series, latencyNanos, timeoutNanos, nowNanos);
+        series.recordSample(gateway, latencyNanos);
+        if (evidence.isPaused(nowNanos)) {
+            return;
+        }
+        evidence.units = Math.max(0, evidence.units + sampleUnits - THRESHOLDS.toleratedUnits());
+        if (evidence.units >= THRESHOLDS.slowUnits()) {
+            avoidGateway(evidence, nowNanos);
+        } else if (evidence.avoided && evidence.units <= THRESHOLDS.maxSampleUnits()) {
+            evidence.endAvoidance(nowNanos);
+        } else {
+            evidence.nextTrialNanos = nowNanos;
         }
     }
 
-    /** Returns the new sum. */
-    private double addSample(Evidence evidence, LatencySeries series, long latencyNanos, long nowNanos) {
-        LatencySeries.Recent reference = findReference(evidence.gateway, series, nowNanos);
-        series.recordSample(evidence.gateway, latencyNanos);
-        if (reference == null) {
-            return evidence.units;
-        }
-        double unitNanos =
-                Math.max(THRESHOLDS.computeMinUnitNanos((double) reference.lastNanos), 2 * reference.jitterNanos);
-        double sampleUnits = Math.clamp(
-                (latencyNanos - reference.lastNanos) / unitNanos,
-                -THRESHOLDS.maxSampleUnits(),
-                THRESHOLDS.maxSampleUnits());
-        double sum = Math.max(0, evidence.units + sampleUnits - THRESHOLDS.toleratedUnits());
-        if (sum < THRESHOLDS.slowUnits()) {
-            return sum;
-        }
-        avoidGateway(evidence, nowNanos);
-        // Two slow samples after its return suffice to avoid the gateway again.
-        return THRESHOLDS.slowUnits() - 2 * (THRESHOLDS.maxSampleUnits() - THRESHOLDS.toleratedUnits());
-    }
-
-    private LatencySeries.@Nullable Recent findReference(Address gateway, LatencySeries series, long nowNanos) {
+    /** Returns by how many units a call is slower than the last one at the next other gateway; 0 if there is none. */
+    private double compareSample(
+            Evidence evidence, LatencySeries series, long latencyNanos, long timeoutNanos, long nowNanos) {
         for (int count = 0; count < rotation.size(); count++) {
             referenceIndex = (referenceIndex + 1) % rotation.size();
             Evidence other = rotation.get(referenceIndex);
-            LatencySeries.Recent recent = series.findRecent(other.gateway);
-            if (recent != null && !other.gateway.equals(gateway) && !other.isAvoided(nowNanos)) {
-                return recent;
+            LatencySeries.Recent reference = series.findRecent(other.gateway);
+            if (reference == null || other == evidence || other.isPaused(nowNanos)) {
+                continue;
             }
+            if (evidence.local == other.local) {
+                return computeUnits(latencyNanos, reference, 0);
+            }
+            // Each zone has its own workers and queues, so only a difference that matters for the timeout counts.
+            double units = computeUnits(latencyNanos, reference, timeoutNanos / THRESHOLDS.zoneUnitDivisor());
+            if (other.local || !reference.compared) {
+                reference.compared = true;
+                return units;
+            }
+            if (units > 1) {
+                missingReferenceCount = Math.min(missingReferenceCount + 1, (int) referenceBudget + 1);
+            }
+            return THRESHOLDS.toleratedUnits();
         }
-        return null;
+        return 0;
     }
 
-    /** At most half of the gateways are avoided: those with the newest evidence. */
+    private static double computeUnits(long latencyNanos, LatencySeries.Recent reference, long minUnitNanos) {
+        double unitNanos = Math.max(
+                THRESHOLDS.computeMinUnitNanos((double) reference.lastNanos),
+                Math.max((double) minUnitNanos, 2 * reference.jitterNanos));
+        return Math.clamp(
+                (latencyNanos - reference.lastNanos) / unitNanos,
+                -THRESHOLDS.maxSampleUnits(),
+                THRESHOLDS.maxSampleUnits());
+    }
+
+    /**
+     * Begins a pause. A failed trial costs a call or two, so it lengthens the pause only for a caller with few calls. A relapse
+     * costs every call in flight, and doubles it. At most half of the gateways are avoided: those with the newest evidence.
+     */
     private void avoidGateway(Evidence evidence, long nowNanos) {
-        evidence.lastSlowNanos = nowNanos;
-        if (evidence.isAvoided(nowNanos)) {
-            evidence.avoidanceEndNanos =
-                    nowNanos + Math.max(evidence.avoidanceEndNanos - nowNanos, THRESHOLDS.minAvoidanceNanos());
-            return;
+        long callsNanos = THRESHOLDS.minAvoidedCalls() * sampleIntervalNanos * rotation.size();
+        long firstNanos = Math.clamp(callsNanos, THRESHOLDS.minAvoidanceNanos(), THRESHOLDS.maxFirstAvoidanceNanos());
+        long doubledNanos = Math.min(2 * evidence.pauseNanos, THRESHOLDS.maxAvoidanceFactor() * firstNanos);
+        if (evidence.avoided) {
+            evidence.pauseNanos = Math.max(evidence.pauseNanos, Math.min(doubledNanos, callsNanos));
+        } else {
+            avoidanceCount++;
+            evidence.pauseNanos = nowNanos - evidence.returnNanos < evidence.pauseNanos ? doubledNanos : firstNanos;
         }
-        avoidanceCount++;
-        long firstNanos = Math.clamp(
-                THRESHOLDS.minAvoidedCalls() * sampleIntervalNanos * rotation.size(),
-                THRESHOLDS.minAvoidanceNanos(),
-                THRESHOLDS.maxFirstAvoidanceNanos());
-        evidence.avoidanceNanos = nowNanos - evidence.avoidanceEndNanos < evidence.avoidanceNanos
-                ? Math.min(2 * evidence.avoidanceNanos, THRESHOLDS.maxAvoidanceFactor() * firstNanos)
-                : firstNanos;
-        evidence.avoidanceEndNanos = nowNanos + evidence.avoidanceNanos;
+        evidence.avoided = true;
+        evidence.lastSlowNanos = nowNanos;
+        evidence.nextTrialNanos = nowNanos + evidence.pauseNanos;
+        // One very slow call ends the trial.
+        evidence.units = THRESHOLDS.slowUnits() - (THRESHOLDS.maxSampleUnits() - THRESHOLDS.toleratedUnits());
         rotation.stream()
-                .filter(other -> other.isAvoided(nowNanos))
+                .filter(other -> other.avoided)
                 .sorted(Comparator.comparingLong(other -> nowNanos - other.lastSlowNanos))
                 .skip(rotation.size() / 2)
-                .forEach(other -> other.avoidanceEndNanos = nowNanos);
+                .forEach(other -> other.endAvoidance(nowNanos));
     }
 }

@@ -22,12 +22,14 @@ import java.time.Duration;
  * @param maxSampleUnits the most evidence from one sample, so that single slow requests prove nothing
  * @param toleratedUnits subtracted from each sample, so that the evidence against an equal gateway stays near zero
  * @param slowUnits the evidence at which a gateway is avoided
- * @param minAvoidanceNanos how long a gateway is first avoided; doubled whenever it is still slow on its return
+ * @param minAvoidanceNanos the pause before a slow gateway's trial; doubled whenever it is slow again soon after passing one
  * @param minAvoidedCalls a caller with few calls avoids a gateway until it would have sent it this many, because each
- *     return costs two slow calls
+ *     failed trial costs a slow call
  * @param maxFirstAvoidanceNanos the limit of that extension
  * @param maxAvoidanceFactor the limit of the doubling
  * @param referenceInterval a caller with a zone sends one in this many calls to another zone, to compare latencies
+ * @param maxReferenceBurst how many of those it may send ahead while local calls seem slow
+ * @param zoneUnitDivisor between zones, one unit of evidence is at least the call's timeout divided by this
  */
 record Thresholds(
         long checkPeriodNanos,
@@ -48,7 +50,7 @@ record Thresholds(
         int minAvoidedCalls,
         long maxFirstAvoidanceNanos,
         int maxAvoidanceFactor,
-        int referenceInterval) {
+        int referenceInterval, int maxReferenceBurst, int zoneUnitDivisor) {
     static final Thresholds DEFAULT = new Thresholds(
             /* checkPeriodNanos= */ Duration.ofMillis(5).toNanos(),
             /* pingAfterNanos= */ Duration.ofMillis(10).toNanos(),
@@ -68,7 +70,9 @@ record Thresholds(
             /* minAvoidedCalls= */ 50,
             /* maxFirstAvoidanceNanos= */ Duration.ofSeconds(15).toNanos(),
             /* maxAvoidanceFactor= */ 8,
-            /* referenceInterval= */ 48);
+            /* referenceInterval= */ 48,
+/* maxReferenceBurst= */ 24,
+/* zoneUnitDivisor= */ 16);
 
     /** Returns the smallest unit of evidence beside a latency of {@code referenceNanos}. */
     double computeMinUnitNanos(double referenceNanos) {
