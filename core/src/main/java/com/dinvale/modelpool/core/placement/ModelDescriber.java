@@ -180,7 +180,7 @@ final class ModelDescriber {
             reason = "no worker has room for a new replica, and dropping an old one first would break the reserve";
         } else if (rollout.getPhase() == Rollout.Phase.LOADING
                 && state.getReplicas(model).isEmpty()) {
-            blocked = Stream.of(Purpose.values())
+            blocked = Stream.of(Purpose.RESERVE, Purpose.ROLLOUT, Purpose.DEMAND)
                     .anyMatch(purpose -> model.getPendingCause(purpose) == PendingCause.NO_CAPACITY);
             reason = blocked ? "no worker has room for a replica" : "";
             boolean needed =

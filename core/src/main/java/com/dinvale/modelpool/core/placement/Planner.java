@@ -240,6 +240,9 @@ public final class Planner {
             models.updateSupply(model);
         }
         writer.applyActions(ColdStartRules.limitQueue(state, growing));
+        if (!discovering) {
+            dueModels.forEach(model -> writer.applyActions(DemandRules.localizeDemand(state, model)));
+        }
     }
 
     private void planPrefetches() {

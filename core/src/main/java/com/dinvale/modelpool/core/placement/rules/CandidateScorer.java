@@ -30,11 +30,13 @@ final class CandidateScorer {
     private final ReplicaRequest request;
     private final ModelState model;
     private final VictimSelector victims;
+    private final ZoneSupply zones;
     private final Set<WorkerState> holders;
     private final Predicate<WorkerState> eligible;
 
     CandidateScorer(
-            ClusterState state, ReplicaRequest request, VictimSelector victims, Predicate<WorkerState> eligible) {
+            ClusterState state, ReplicaRequest request, VictimSelector victims, ZoneSupply zones, Predicate<WorkerState> eligible) {
+        this.zones = zones;
         this.eligible = eligible;
         this.state = state;
         this.request = request;
@@ -78,6 +80,8 @@ final class CandidateScorer {
         if (Double.isInfinite(cost) || (existing == null && !mayLoad)) {
             return null;
         }
+        // Less than a fetch, because a surge must not wait for one. DemandRules.localizeDemand corrects the rest later.
+        cost += !request.isStandby() && zones.hasShare(occupancy.getWorker()) ? COSTS.zone() / 2 : 0;
         if (existing != null) {
             cost -= existing.isReady() ? COSTS.load() : 0;
             return new Candidate(occupancy, existing, List.of(), cost);

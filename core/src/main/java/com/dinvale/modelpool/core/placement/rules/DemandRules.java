@@ -95,6 +95,37 @@ public final class DemandRules {
                 : search.finishSearch(covered);
     }
 
+    /** Once the demand is covered, gives each zone the slots for its own requests, from spare capacity only. */
+    public static List<Action> localizeDemand(ClusterState state, ModelState model) {
+        if (model.getSlots().getBusySlots() < DEMAND.minSlots()
+                || model.getSlots().isBelowTarget()
+                || model.isHeldCanary()
+                || model.getRollout().isReplacing()
+                || model.isSearchDelayed(Purpose.LOCALITY, state.getNanos())) {
+            return List.of();
+        }
+        ZoneSupply zones = new ZoneSupply(state, model);
+        ReplicaRequest request = new ReplicaRequest(model, ReplicaClass.ELASTIC, Purpose.LOCALITY);
+        PendingCause cause = PendingCause.NONE;
+        for (String zone : zones.getRequestingZones()) {
+            Shortfall shortfall = new Shortfall(0, zones.computeMissingSlots(zone));
+            if (!shortfall.isCovered()) {
+                WorkerSearch search = new WorkerSearch(
+                        state,
+                        request,
+                        Math.max(0, model.getMaxReplicas() - state.getReplicas(model).size()),
+                        worker -> worker.getSpec().getZone().equals(zone));
+                search.placeReplicas(shortfall, Integer.MAX_VALUE);
+                if (!search.getActions().isEmpty()) {
+                    // The next search must see these actions, and they make the model due in the next round.
+                    return search.getActions();
+                }
+                cause = PendingCause.NO_CAPACITY;
+            }
+        }
+        return List.of(new Action.SetPendingCause(model, Purpose.LOCALITY, cause));
+    }
+
     /**
      * Demotes the replicas that the recent peak did not need. They stay loaded until they are displaced.
      * {@code demandUnknown} says that a gateway may be using them without reporting it.
@@ -121,10 +152,17 @@ public final class DemandRules {
                         && (retainedSlots == 0
                                 || (replica.isReady()
                                         && state.getNanos() - replica.getReadyNanos() >= DEMAND.idleNanos())));
+        if (elastic.isEmpty()) {
+            return actions;
+        }
         elastic.sort(Comparator.comparingDouble(state::estimateSlots));
+        ZoneSupply zones = new ZoneSupply(state, model);
         for (Replica replica : elastic) {
-            slots -= state.estimateSlots(replica);
-            if (retainedSlots == 0 || slots >= retainedSlots) {
+            double replicaSlots = state.estimateSlots(replica);
+            if ((retainedSlots == 0 || slots - replicaSlots >= retainedSlots)
+                    && zones.canSpare(replica.getWorker(), replicaSlots)) {
+                slots -= replicaSlots;
+                zones.addSlots(replica.getWorker(), -replicaSlots);
                 actions.add(new Action.Assign(replica, ReplicaClass.STANDBY, 0));
             }
         }

@@ -21,6 +21,11 @@ public record ReplicaRequest(ModelState model, ReplicaVersion version, ReplicaCl
         return replicaClass == ReplicaClass.STANDBY;
     }
 
+    /** Returns whether every request can be served without the replica, which therefore takes only spare capacity. */
+    boolean isOptional() {
+        return isStandby() || purpose == Purpose.LOCALITY;
+    }
+
     /** Returns whether the request is for a held canary, or for a version that has yet to pass its trial. */
     boolean isCanary() {
         return model.isHeldCanary()

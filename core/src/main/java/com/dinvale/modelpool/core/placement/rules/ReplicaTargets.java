@@ -7,6 +7,9 @@ import com.dinvale.modelpool.core.placement.state.ModelState;
 
 /** How many replicas a model could need, by its policy alone. */
 final class ReplicaTargets {
+    /** The rank of the standby replicas that are ready to replace a part of a critical reserve. */
+    static final long FAILOVER_RANK = Long.MAX_VALUE;
+
     private ReplicaTargets() {}
 
     /** Returns the replicas that traffic at the quota would need; 1 while the service time is unknown. */
@@ -26,6 +29,6 @@ final class ReplicaTargets {
 
     /** Returns the rank of the model's standby replica number {@code ordinal}, from 1. A higher rank displaces a lower. */
     static long getStandbyRank(ModelState model, int ordinal) {
-        return model.isCritical() && ordinal <= countFailoverReplicas(model) ? Long.MAX_VALUE : model.getMemoryBytes();
+        return model.isCritical() && ordinal <= countFailoverReplicas(model) ? FAILOVER_RANK : model.getMemoryBytes();
     }
 }

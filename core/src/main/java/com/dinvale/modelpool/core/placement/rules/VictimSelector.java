@@ -182,12 +182,14 @@ public final class VictimSelector {
                     && !replica.getVersion().equals(request.version())
                     && (model.getSlots().getBusySlots() == 0 || countReplicas(model) > 1);
         }
-        if (request.isStandby()) {
+        if (request.isOptional()) {
             return replica.isStandby()
                     && (countReplicas(model) > 1
                             || !model.getDemand().wasRequestedWithin(RESIDENCY.recentUseNanos(), nowNanos))
                     && ReplicaTargets.getStandbyRank(model, countStandby(model))
-                            < ReplicaTargets.getStandbyRank(request.model(), countStandby(request.model()) + 1);
+                            < (request.isStandby()
+                                    ? ReplicaTargets.getStandbyRank(request.model(), countStandby(request.model()) + 1)
+                                    : ReplicaTargets.FAILOVER_RANK);
         }
         return replica.isStandby()
                 || request.isPinned()

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.placement.rules;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 
+import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
@@ -25,6 +26,7 @@ final class WorkerSearch {
     private final ReplicaRequest request;
     private final ModelState model;
     private final VictimSelector victims;
+    private final ZoneSupply zones;
     private final CandidateScorer scorer;
     /** Null if the search may not load, because counting the running starts takes longer than a promotion. */
     private final @Nullable LoadBudget budget;
@@ -49,12 +51,13 @@ final class WorkerSearch {
         this.request = request;
         model = request.model();
         victims = new VictimSelector(state, request);
-        scorer = new CandidateScorer(state, request, victims, eligible);
+        zones = new ZoneSupply(state, model);
+        scorer = new CandidateScorer(state, request, victims, zones, eligible);
         suppliedSlots = model.getSlots().getSuppliedSlots();
         remainingLoadCount = loadLimit;
         remainingRoundCount = state.hasSearchTime() ? state.getRemainingLoadCount() : 0;
         budget = loadLimit > 0 && remainingRoundCount > 0
-                ? new LoadBudget(state, LoadBudget.Rank.of(model, request.replicaClass()))
+                ? new LoadBudget(state, LoadBudget.Rank.of(model, request.isOptional() ? ReplicaClass.STANDBY : request.replicaClass()))
                 : null;
         long nowNanos = state.getNanos();
         boolean loading = false;
@@ -107,6 +110,7 @@ final class WorkerSearch {
             }
             double sharedSlots = candidate.occupancy().estimateSharedSlots(model);
             suppliedSlots += sharedSlots;
+            zones.addSlots(candidate.occupancy().getWorker(), sharedSlots);
             applyCandidate(candidate);
             remaining = remaining.subtractReplica(sharedSlots);
         }

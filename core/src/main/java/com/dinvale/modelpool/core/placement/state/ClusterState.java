@@ -31,6 +31,7 @@ public final class ClusterState {
     private final OrderedModels models = new OrderedModels();
     private final Map<ModelState, List<Replica>> replicasByModel = new HashMap<>();
     private final SequencedSet<Replica> startingReplicas = new LinkedHashSet<>();
+    private final Map<String, String> zonesByGateway = new HashMap<>();
     private PolicySnapshot policy = PolicySnapshot.NONE;
 
     private Set<String> isolatedGateways = Set.of();
@@ -229,6 +230,11 @@ public final class ClusterState {
         return isolatedGateways.contains(gatewayId);
     }
 
+    /** Returns the zone under which the gateway is registered; empty for none. */
+    String getGatewayZone(String gatewayId) {
+        return zonesByGateway.getOrDefault(gatewayId, "");
+    }
+
     void setIsolatedGateways(Set<String> gatewayIds) {
         isolatedGateways = gatewayIds;
     }
@@ -273,6 +279,8 @@ public final class ClusterState {
     /** Follows the calls that put and remove the models of {@code next}. */
     void setPolicy(PolicySnapshot next) {
         policy = next;
+        zonesByGateway.clear();
+        next.getPolicy().getGatewaysList().forEach(gateway -> zonesByGateway.put(gateway.getId(), gateway.getZone()));
         changedNanos = getNanos();
     }
 

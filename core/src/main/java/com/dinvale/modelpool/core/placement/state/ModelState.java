@@ -29,6 +29,7 @@ public final class ModelState {
 
     private final boolean heldCanary;
     private final DemandEstimator demand;
+    private final ZoneDemand zoneDemand;
     private final VersionHistory history;
     private final SlotEstimate slots;
     private final Backoffs<ReplicaVersion> backoffs = new Backoffs<>();
@@ -45,6 +46,7 @@ public final class ModelState {
         this.policy = policy;
         heldCanary = parent != null;
         demand = parent == null ? new DemandEstimator() : parent.demand;
+        zoneDemand = parent == null ? new ZoneDemand() : parent.zoneDemand;
         history = parent == null ? new VersionHistory() : parent.history;
         slots = new SlotEstimate(nowNanos);
         changedNanos = nowNanos;
@@ -62,6 +64,10 @@ public final class ModelState {
 
     public DemandEstimator getDemand() {
         return demand;
+    }
+
+    public ZoneDemand getZoneDemand() {
+        return zoneDemand;
     }
 
     public SlotEstimate getSlots() {

@@ -25,6 +25,7 @@ public final class ModelTracker {
             return;
         }
         model.getDemand().recordDemand(gatewayId, demand, intervalNanos, nowNanos);
+        model.getZoneDemand().recordRequests(state.getGatewayZone(gatewayId), demand.getOfferedCount(), nowNanos);
         model.getSlots().recordDemand(demand, nowNanos);
         state.activateModel(model);
         ModelState canary = state.findHeldCanary(demand.getModel());

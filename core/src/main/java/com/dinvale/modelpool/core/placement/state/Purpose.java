@@ -5,5 +5,7 @@ public enum Purpose {
     RESERVE,
     ROLLOUT,
     DEMAND,
+    /** The demand is covered, but a zone would have to send its requests to another. */
+    LOCALITY,
     STANDBY
 }

@@ -71,8 +71,12 @@ public final class SlotEstimate {
     }
 
     /** Returns the peak over the last one to two periods of {@code DEMAND.idleNanos()}. */
+    public double getPeakBusySlots() {
+        return Math.max(peakSlots, previousPeakSlots);
+    }
+
     public double getPeakRequiredSlots() {
-        return correction * addHeadroom(Math.max(peakSlots, previousPeakSlots));
+        return correction * addHeadroom(getPeakBusySlots());
     }
 
     /** Returns the shared slots that each replica keeps busy. */

@@ -47,7 +47,7 @@ public final class StateWriter {
         failedSearchCount = 0;
         for (ModelState model : state.getActiveModels()) {
             boolean waiting =
-                    model.isSearchDelayed(Purpose.RESERVE, nowNanos) || model.isSearchDelayed(Purpose.DEMAND, nowNanos);
+                    model.isSearchDelayed(Purpose.RESERVE, nowNanos) || model.isSearchDelayed(Purpose.DEMAND, nowNanos) || model.isSearchDelayed(Purpose.LOCALITY, nowNanos);
             failedSearchCount += waiting ? 1 : 0;
         }
     }
