@@ -15,10 +15,12 @@ import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import com.dinvale.modelpool.core.lease.StoredPolicy;
 import com.dinvale.modelpool.core.quota.QuotaManager;
 import com.dinvale.modelpool.core.quota.TokenCallback;
+import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
 import java.util.*;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,12 @@ final class GatewayNode extends Node {
 
     /** No write of the policy ends. */
     boolean diskStalled;
+
+    /** May be replaced before the gateway starts. */
+    String zone = "";
+
+    /** Receives the model and the worker of each dispatch. */
+    BiConsumer<String, WorkerNode> onDispatch = (_, _) -> {};
 
     private @Nullable Incarnation incarnation;
     private StoredPolicy disk = StoredPolicy.createEmpty(1);
@@ -91,6 +99,11 @@ final class GatewayNode extends Node {
         } else {
             requestToken(model, _ -> {});
         }
+    }
+
+    /** The gateway must be running. */
+    Router<String> getRouter() {
+        return Objects.requireNonNull(incarnation).core.getRouter();
     }
 
     /** Checks that the router's counters agree with the replies that its callers have got. */
@@ -175,7 +188,7 @@ final class GatewayNode extends Node {
             this.process = process;
             link = new ControlLink(world, process, this);
             core = new GatewayCore<>(
-                    RoutingOptions.createDefault(id),
+                    new RoutingOptions(id, zone, true),
                     id,
                     socketId,
                     world.random.nextLong(1, Long.MAX_VALUE),
@@ -185,7 +198,7 @@ final class GatewayNode extends Node {
                     world.random,
                     this);
             coordinator = core.getCoordinator();
-            workers = new WorkerLinks(world, process, core.getRouter());
+            workers = new WorkerLinks(GatewayNode.this, process, core.getRouter());
         }
 
         void requestToken(String model, Consumer<Boolean> onDecision) {

@@ -5,7 +5,7 @@ import java.util.Queue;
 
 /** Delays, loses, duplicates and reorders messages, and blocks them between nodes, separately in each direction. */
 final class Network {
-    private static final int MAX_NODES = 256;
+    private static final int MAX_NODES = 512;
     private static final long RETRANSMISSION_NANOS = 200 * Environment.MILLISECOND;
 
     private final Environment environment;

@@ -24,15 +24,17 @@ final class WorkerLinks {
     private static final long DIAL_INTERVAL_NANOS = 250 * World.MILLISECOND;
 
     private final World world;
+    private final GatewayNode gateway;
     private final NodeProcess process;
     private final Router<String> router;
     private final Set<String> workerIds = new HashSet<>();
     private final Map<String, WorkerLink> links = new HashMap<>();
 
-    WorkerLinks(World world, NodeProcess process, Router<String> router) {
+    WorkerLinks(GatewayNode gateway, NodeProcess process, Router<String> router) {
         this.process = process;
         this.router = router;
-        this.world = world;
+        this.gateway = gateway;
+        world = gateway.world;
         process.scheduleRepeating(DIAL_INTERVAL_NANOS, this::dialWorkers);
     }
 
@@ -103,6 +105,7 @@ final class WorkerLinks {
 
         @Override
         public void send(GatewayMessage message, String payload) {
+            gateway.onDispatch.accept(message.getDispatch().getModel(), (WorkerNode) workerProcess.node);
             upstream.sendMessage(() -> sessions.getFirst().onMessage(message, payload));
         }
 

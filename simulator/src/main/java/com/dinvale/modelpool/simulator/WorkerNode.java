@@ -47,6 +47,8 @@ final class WorkerNode extends Node {
     boolean faulty;
     /** Whether every execution on this worker ends with an error. */
     boolean failing;
+    /** Multiplies the time of each execution. */
+    int slowdownFactor = 1;
     /** Added to each fetch that starts from now on. */
     long fetchDelayNanos;
 
@@ -191,6 +193,7 @@ final class WorkerNode extends Node {
             private final String digest;
             private final long memoryBytes;
             private final Defect defect;
+            private final World.Timing timing;
             private final Events events;
             private final List<TimedExecution> executions = new ArrayList<>();
             private BitSet exclusiveSlots = new BitSet();
@@ -201,6 +204,7 @@ final class WorkerNode extends Node {
                 model = policy.getName();
                 memoryBytes = policy.getMemoryBytes();
                 defect = Defect.parseDigest(digest);
+                timing = world.timingsByModel.getOrDefault(model, World.Timing.DEFAULT);
                 this.digest = digest;
                 this.events = events;
             }
@@ -228,11 +232,11 @@ final class WorkerNode extends Node {
                     return;
                 }
                 events.onLoading();
-                runUnlessStopped(defect == Defect.HANGING ? 20 * World.SECOND : 300 * World.MILLISECOND, () -> {
+                runUnlessStopped(defect == Defect.HANGING ? 20 * World.SECOND : timing.loadNanos(), () -> {
                     if (defect == Defect.UNLOADABLE || defect == Defect.HANGING || memoryBytes < MODEL_BYTES) {
                         events.onFailed(ReplicaFailure.Kind.LOAD_FAILED, "injected");
                     } else {
-                        events.onReady(defect.createSignature(), SERVICE_NANOS);
+                        events.onReady(defect.createSignature(), timing.serviceNanos());
                     }
                 });
             }
@@ -284,7 +288,8 @@ final class WorkerNode extends Node {
                 } else if (fault == Fault.STALL) {
                     stalledUntilNanos = world.getNanos() + world.random.nextLong(2 * World.SECOND);
                 }
-                long serviceNanos = fault == Fault.SLOW || fault == Fault.STALL ? 3 * SERVICE_NANOS : SERVICE_NANOS;
+                long serviceNanos =
+                        timing.serviceNanos() * (fault == Fault.SLOW || fault == Fault.STALL ? 3 : slowdownFactor);
                 TimedExecution execution = new TimedExecution(
                         process,
                         slotIndexes,

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.simulator;
 
 import java.util.*;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The pool of one run: its controllers, gateways and workers, and the checker of its promises. */
 final class World extends Environment {
+    /** How long a model takes to execute a request, and to load once it is fetched. */
+    record Timing(long serviceNanos, long loadNanos) {
+        static final Timing DEFAULT = new Timing(WorkerNode.SERVICE_NANOS, 300 * MILLISECOND);
+    }
+
     final PlantedBug bug;
     final List<GatewayNode> gateways = new ArrayList<>();
     /** Also has the gateways that were replaced. */
@@ -19,6 +25,9 @@ final class World extends Environment {
     final List<ControllerNode> controllers = new ArrayList<>();
     final ReplicatedLog log = new ReplicatedLog(this);
     final PromiseChecker checker = new PromiseChecker(this);
+
+    /** The times of the models that differ from {@link Timing#DEFAULT}. */
+    final Map<String, Timing> timingsByModel = new HashMap<>();
 
     /** The chance that a request does something unusual, such as cancelling or crashing its model. */
     double unusualRequestChance;

@@ -71,8 +71,7 @@ final class GatewaySelector {
         Selection preferred = detector.takeReferenceCall()
                 ? remoteGateways.selectNext(bodyBytes, gateway -> isLocal(gateway) || excluded.test(gateway))
                 : localGateways.selectNext(bodyBytes, gateway -> !isLocal(gateway) || excluded.test(gateway));
-        if (preferred != null
-                && preferred.condition() == Condition.HEALTHY) {
+        if (preferred != null && preferred.condition() == Condition.HEALTHY) {
             return preferred;
         }
         return allGateways.selectNext(bodyBytes, excluded);

@@ -372,9 +372,7 @@ final class RoutedCall {
                 nextPollAgeNanos = ageNanos + limitNanos / 2;
                 context.pollGateway().accept(gateway);
             }
-            return overdue && context.detector().isAvoided(gateway.getAddress())
-                    ? Condition.SLOW
-                    : Condition.HEALTHY;
+            return overdue && context.detector().isAvoided(gateway.getAddress()) ? Condition.SLOW : Condition.HEALTHY;
         }
 
         boolean isSilent() {
@@ -388,7 +386,14 @@ final class RoutedCall {
             boolean overtaken = model.lastResultNanos > startClockNanos && gateway.lastResultNanos < startClockNanos;
             if (request.isInference() && (sampledAgeNanos == 0 || (overtaken && latencyNanos >= 2 * sampledAgeNanos))) {
                 sampledAgeNanos = latencyNanos;
-                context.detector().recordCall(gateway.getAddress(), context.selector().isLocal(gateway), model.latencies, latencyNanos, getTimeoutNanos(), System.nanoTime());
+                context.detector()
+                        .recordCall(
+                                gateway.getAddress(),
+                                context.selector().isLocal(gateway),
+                                model.latencies,
+                                latencyNanos,
+                                getTimeoutNanos(),
+                                System.nanoTime());
             }
         }
 

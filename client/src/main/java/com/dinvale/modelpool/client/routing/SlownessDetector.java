@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the gateways that are slower than the others, as this caller sees them. Each latency is compared with the last
@@ -107,7 +106,8 @@ final class SlownessDetector {
     }
 
     /** {@code local} says whether {@code gateway} is in the caller's zone, and {@code timeoutNanos} is the call's. */
-    void recordCall(Address gateway, boolean local, LatencySeries series, long latencyNanos, long timeoutNanos, long nowNanos) {
+    void recordCall(
+            Address gateway, boolean local, LatencySeries series, long latencyNanos, long timeoutNanos, long nowNanos) {
         Evidence evidence = evidenceByGateway.get(gateway);
         // An idle time says nothing about the rate of calls.
         sampleIntervalNanos +=

@@ -50,7 +50,9 @@ record Thresholds(
         int minAvoidedCalls,
         long maxFirstAvoidanceNanos,
         int maxAvoidanceFactor,
-        int referenceInterval, int maxReferenceBurst, int zoneUnitDivisor) {
+        int referenceInterval,
+        int maxReferenceBurst,
+        int zoneUnitDivisor) {
     static final Thresholds DEFAULT = new Thresholds(
             /* checkPeriodNanos= */ Duration.ofMillis(5).toNanos(),
             /* pingAfterNanos= */ Duration.ofMillis(10).toNanos(),
@@ -71,8 +73,8 @@ record Thresholds(
             /* maxFirstAvoidanceNanos= */ Duration.ofSeconds(15).toNanos(),
             /* maxAvoidanceFactor= */ 8,
             /* referenceInterval= */ 48,
-/* maxReferenceBurst= */ 24,
-/* zoneUnitDivisor= */ 16);
+            /* maxReferenceBurst= */ 24,
+            /* zoneUnitDivisor= */ 16);
 
     /** Returns the smallest unit of evidence beside a latency of {@code referenceNanos}. */
     double computeMinUnitNanos(double referenceNanos) {

@@ -109,7 +109,12 @@ class SlownessDetectorTest {
             while (!replies.isEmpty() && replies.peek().endMillis() <= nowMillis) {
                 Reply reply = replies.remove();
                 detector.recordCall(
-                        reply.gateway(), isLocal(gateways.indexOf(reply.gateway())), series, toNanos(reply.latencyMillis()), toNanos(latency.timeoutMillis), toNanos(reply.endMillis()));
+                        reply.gateway(),
+                        isLocal(gateways.indexOf(reply.gateway())),
+                        series,
+                        toNanos(reply.latencyMillis()),
+                        toNanos(latency.timeoutMillis),
+                        toNanos(reply.endMillis()));
             }
             int index = selectGateway();
             detector.recordSelection(gateways.get(index), toNanos(nowMillis));

@@ -35,7 +35,11 @@ final class CandidateScorer {
     private final Predicate<WorkerState> eligible;
 
     CandidateScorer(
-            ClusterState state, ReplicaRequest request, VictimSelector victims, ZoneSupply zones, Predicate<WorkerState> eligible) {
+            ClusterState state,
+            ReplicaRequest request,
+            VictimSelector victims,
+            ZoneSupply zones,
+            Predicate<WorkerState> eligible) {
         this.zones = zones;
         this.eligible = eligible;
         this.state = state;

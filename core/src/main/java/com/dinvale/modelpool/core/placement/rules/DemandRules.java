@@ -113,7 +113,10 @@ public final class DemandRules {
                 WorkerSearch search = new WorkerSearch(
                         state,
                         request,
-                        Math.max(0, model.getMaxReplicas() - state.getReplicas(model).size()),
+                        Math.max(
+                                0,
+                                model.getMaxReplicas()
+                                        - state.getReplicas(model).size()),
                         worker -> worker.getSpec().getZone().equals(zone));
                 search.placeReplicas(shortfall, Integer.MAX_VALUE);
                 if (!search.getActions().isEmpty()) {

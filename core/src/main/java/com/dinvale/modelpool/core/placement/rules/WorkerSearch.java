@@ -57,7 +57,9 @@ final class WorkerSearch {
         remainingLoadCount = loadLimit;
         remainingRoundCount = state.hasSearchTime() ? state.getRemainingLoadCount() : 0;
         budget = loadLimit > 0 && remainingRoundCount > 0
-                ? new LoadBudget(state, LoadBudget.Rank.of(model, request.isOptional() ? ReplicaClass.STANDBY : request.replicaClass()))
+                ? new LoadBudget(
+                        state,
+                        LoadBudget.Rank.of(model, request.isOptional() ? ReplicaClass.STANDBY : request.replicaClass()))
                 : null;
         long nowNanos = state.getNanos();
         boolean loading = false;

@@ -55,7 +55,9 @@ final class ZoneSupply {
 
     /** Returns the slots that {@code zone} lacks to serve its own requests; at most 0 if it lacks none. */
     double computeMissingSlots(String zone) {
-        return computeRequiredSlots(zone, demand -> demand.share() * model.getSlots().getBusySlots(), 1) - getSlots(zone);
+        return computeRequiredSlots(
+                        zone, demand -> demand.share() * model.getSlots().getBusySlots(), 1)
+                - getSlots(zone);
     }
 
     /** Returns whether the zone of {@code worker} would still cover its recent peak, with a margin, without {@code slots}. */
@@ -64,7 +66,8 @@ final class ZoneSupply {
         // The share of the last seconds is noisy where requests are few.
         double retainedSlots = computeRequiredSlots(
                 zone,
-                demand -> Math.max(demand.share(), demand.lastingShare()) * model.getSlots().getPeakBusySlots(),
+                demand -> Math.max(demand.share(), demand.lastingShare())
+                        * model.getSlots().getPeakBusySlots(),
                 DEMAND.scaleMargin());
         return retainedSlots == 0 || getSlots(zone) - slots >= retainedSlots;
     }

@@ -46,8 +46,9 @@ public final class StateWriter {
         long nowNanos = state.getNanos();
         failedSearchCount = 0;
         for (ModelState model : state.getActiveModels()) {
-            boolean waiting =
-                    model.isSearchDelayed(Purpose.RESERVE, nowNanos) || model.isSearchDelayed(Purpose.DEMAND, nowNanos) || model.isSearchDelayed(Purpose.LOCALITY, nowNanos);
+            boolean waiting = model.isSearchDelayed(Purpose.RESERVE, nowNanos)
+                    || model.isSearchDelayed(Purpose.DEMAND, nowNanos)
+                    || model.isSearchDelayed(Purpose.LOCALITY, nowNanos);
             failedSearchCount += waiting ? 1 : 0;
         }
     }

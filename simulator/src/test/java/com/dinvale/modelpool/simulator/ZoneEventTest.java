@@ -1,0 +1,24 @@
+package com.dinvale.modelpool.simulator;
+
+import static com.dinvale.modelpool.simulator.ZoneExperiment.INVOICE;
+import static com.dinvale.modelpool.simulator.ZoneExperiment.RECEIPT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ZoneEventTest {
+    /** The scenario {@code month-end-zones} with 40 workers, and with shorter phases. */
+    @Test
+    void requestsStayInTheirZonesAndSurviveTheStallAndTheLossOfOne() {
+        ZoneExperiment experiment = new ZoneExperiment(0.1, 1);
+        experiment.advanceTo(4);
+        experiment.startSurge();
+        experiment.advanceTo(16);
+        assertThat(experiment.computeCrossingShare(0, 16)).isLessThan(0.1);
+
+        experiment.stallLeaderZone(22);
+        experiment.cutLeaderZone(37);
+        assertThat(experiment.listSeconds(RECEIPT, 0, 36)).allMatch(second -> second.computeP99Millis() <= 180);
+        assertThat(experiment.computeGoodput(INVOICE, 32, 35)).isGreaterThan(0.9 * experiment.computeInvoiceBound());
+    }
+}
