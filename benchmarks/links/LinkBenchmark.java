@@ -96,7 +96,7 @@ public final class LinkBenchmark {
         NodeLoop loop = transport.getLoop();
         Sender sender = new Sender(payloadBytes);
         if (payloadBytes > 32 << 10) {
-            LinkProtocol.createDispatch().dialPayloadLink(transport, address, Priority.BULK, sender);
+            LinkProtocol.createDispatch().dialPayloadLink(transport, address, Priority.BULK, transport.getIoLoops().selectLoop(Priority.BULK), sender);
         } else {
             LinkProtocol.createDispatch().dial(transport, address, sender);
         }

@@ -23,10 +23,16 @@ public final class IoLoops implements AutoCloseable {
      * of 0, the bulk loop is {@code mainLoop}, which {@link #close} then closes too.
      */
     public static IoLoops startLoops(NodeLoop mainLoop, int criticalCount, int bulkCount) {
+        return startLoops("io", mainLoop, criticalCount, bulkCount);
+    }
+
+    /** The names of the threads contain {@code purpose}. */
+    public static IoLoops startLoops(String purpose, NodeLoop mainLoop, int criticalCount, int bulkCount) {
         List<NodeLoop> bulk =
-                bulkCount == 0 ? List.of(mainLoop) : createLoops("bulk-io", bulkCount, Thread.MIN_PRIORITY);
+                bulkCount == 0 ? List.of(mainLoop) : createLoops("bulk-" + purpose, bulkCount, Thread.MIN_PRIORITY);
         return new IoLoops(
-                criticalCount == 0 ? bulk : createLoops("critical-io", criticalCount, Thread.NORM_PRIORITY), bulk);
+                criticalCount == 0 ? bulk : createLoops("critical-" + purpose, criticalCount, Thread.NORM_PRIORITY),
+                bulk);
     }
 
     private static List<NodeLoop> createLoops(String threadName, int count, int threadPriority) {

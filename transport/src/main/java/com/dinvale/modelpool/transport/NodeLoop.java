@@ -7,10 +7,13 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
@@ -30,7 +33,11 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     private final long originNanos = System.nanoTime();
     private final TimerWheel timers = new TimerWheel();
     private final Queue<Runnable> iterationEndTasks = new ArrayDeque<>();
+    private final Map<NodeLoop, TaskPipe> pipes = new ConcurrentHashMap<>();
     private final EventLoop eventLoop;
+    private volatile @Nullable Thread thread;
+    private int eventDepth;
+    private long eventCount;
 
     public NodeLoop(String threadName) {
         this(threadName, Thread.NORM_PRIORITY);
@@ -43,6 +50,14 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
 
     public EventLoop getEventLoop() {
         return eventLoop;
+    }
+
+    /** Returns the CPU time that the loop's thread has used. Any thread may call this. */
+    public long readCpuNanos() {
+        Thread started = thread;
+        return started == null
+                ? 0
+                : Math.max(0, ManagementFactory.getThreadMXBean().getThreadCpuTime(started.threadId()));
     }
 
     public boolean isCurrentThread() {
@@ -61,7 +76,7 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     }
 
     /** Like {@link #schedule}, for a caller that has just read {@code nowNanos} from {@link #getNanos}. */
-    public Timer scheduleFrom(long nowNanos, long delayNanos, Runnable task) {
+    Timer scheduleFrom(long nowNanos, long delayNanos, Runnable task) {
         ScheduledTask timer =
                 new ScheduledTask(nowNanos - originNanos + Math.max(0, Math.min(delayNanos, MAX_DELAY_NANOS)), task);
         if (isCurrentThread()) {
@@ -83,6 +98,25 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
      */
     public void runAtIterationEnd(Runnable task) {
         iterationEndTasks.add(task);
+    }
+
+    /** Starts an event, during which each {@link EventClock} is read once. Must be followed by {@link #endEvent}. Events may nest. */
+    public void startEvent() {
+        eventCount += eventDepth++ == 0 ? 1 : 0;
+    }
+
+    public void endEvent() {
+        eventDepth--;
+    }
+
+    /** Returns the number of the current event, or 0 between events. */
+    long getEventNumber() {
+        return eventDepth == 0 ? 0 : eventCount;
+    }
+
+    /** Returns the one pipe from this loop to {@code target}. */
+    public TaskPipe getPipeTo(NodeLoop target) {
+        return pipes.computeIfAbsent(target, _ -> new TaskPipe(this, target));
     }
 
     static void runAndLogFailure(Runnable task) {
@@ -150,12 +184,30 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
         }
 
         @Override
+        protected void run() {
+            thread = Thread.currentThread();
+            super.run();
+        }
+
+        @Override
         protected boolean runAllTasks(long timeoutNanos) {
             boolean ranTask = super.runAllTasks(timeoutNanos);
+            return runIterationEndTasks() || ranTask;
+        }
+
+        /** Netty calls this while the loop shuts down. */
+        @Override
+        protected boolean runAllTasks() {
+            boolean ranTask = super.runAllTasks();
+            return runIterationEndTasks() || ranTask;
+        }
+
+        private boolean runIterationEndTasks() {
+            boolean hadTask = !iterationEndTasks.isEmpty();
             for (Runnable task = iterationEndTasks.poll(); task != null; task = iterationEndTasks.poll()) {
                 runAndLogFailure(task);
             }
-            return ranTask;
+            return hadTask;
         }
 
         @Override

@@ -27,14 +27,18 @@ public final class TaskPipe implements Executor {
     /** Confined to {@link #source}. */
     private List<Runnable> batch = new ArrayList<>(MAX_BATCH_SIZE);
 
-    public TaskPipe(NodeLoop source, NodeLoop target) {
+    TaskPipe(NodeLoop source, NodeLoop target) {
         this.source = source;
         this.target = target;
     }
 
-    /** Must be called on the source loop. */
+    /** A task from another thread than the source's goes directly to the target, and may overtake earlier ones. */
     @Override
     public void execute(Runnable task) {
+        if (!source.isCurrentThread()) {
+            wakeTarget(task);
+            return;
+        }
         batch.add(task);
         if (batch.size() == 1) {
             source.runAtIterationEnd(publishTask);
@@ -47,10 +51,16 @@ public final class TaskPipe implements Executor {
         if (!batch.isEmpty()) {
             batches.add(batch);
             batch = new ArrayList<>(MAX_BATCH_SIZE);
-            if (drainScheduled.compareAndSet(false, true)
-                    && !target.getEventLoop().isShuttingDown()) {
-                target.execute(drainTask);
+            if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
+                wakeTarget(drainTask);
             }
+        }
+    }
+
+    /** A loop that is stopping closes its channels, and needs no further events. */
+    private void wakeTarget(Runnable task) {
+        if (!target.getEventLoop().isShuttingDown()) {
+            target.execute(task);
         }
     }
 
@@ -64,7 +74,11 @@ public final class TaskPipe implements Executor {
                 }
             } else {
                 taskCount += tasks.size();
-                tasks.forEach(NodeLoop::runAndLogFailure);
+                target.startEvent();
+                for (int index = 0; index < tasks.size(); index++) {
+                    NodeLoop.runAndLogFailure(tasks.get(index));
+                }
+                target.endEvent();
             }
         }
         target.schedule(0, drainTask);

@@ -109,11 +109,7 @@ final class Attempt<P> {
                 - (long) (THRESHOLDS.maxWaitShare()
                         * (double) Math.min(model.serviceTime.getMeanNanos(), deadlineNanos - sentNanos));
         DispatchMode mode = call.criteria.isExclusiveOnly() ? DispatchMode.START_EXCLUSIVE : target.mode();
-        Dispatch.Builder dispatch = Dispatch.newBuilder()
-                .setModel(model.name)
-                .setDigest(replica.digest)
-                .setRuntime(replica.version.getRuntime())
-                .setMemoryBytes(replica.version.getMemoryBytes())
+        Dispatch.Builder dispatch = replica.createDispatch()
                 .setMode(mode)
                 .setResultCreditBytes(call.getResultCreditBytes())
                 .setUnbatched(call.unbatched)

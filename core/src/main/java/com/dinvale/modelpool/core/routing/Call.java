@@ -166,7 +166,9 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     }
 
     private boolean isQuarantined() {
-        return inputs != null && route.quarantine.containsInput(inputBytes, this::getInputChecksum);
+        return inputs != null
+                && route.quarantine.hasSuspects()
+                && route.quarantine.containsInput(inputBytes, this::getInputChecksum);
     }
 
     private long getInputChecksum() {
@@ -210,7 +212,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     }
 
     private void recordInputCompletion() {
-        if (inputs != null) {
+        if (inputs != null && route.quarantine.hasSuspects()) {
             route.quarantine.recordCompletion(inputBytes, this::getInputChecksum);
         }
     }

@@ -16,12 +16,12 @@ import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
 import com.dinvale.modelpool.transport.link.LinkProtocol;
 import com.dinvale.modelpool.transport.link.PayloadChecksums;
+import com.dinvale.modelpool.transport.link.PersistentLink;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -37,7 +37,10 @@ import org.slf4j.LoggerFactory;
  * The links to one worker. Small attempts use the main link, on the routing loop. A large input, or the credit for a
  * large result, uses the payload link of its model's priority, whose bytes an I/O loop encrypts and copies. The result
  * returns on that link. Probes use the main link, where no large payload delays them. A {@code Cancel} does too, and is
- * repeated behind its {@code Dispatch}, which it may have overtaken. Confined to the routing loop.
+ * repeated behind its {@code Dispatch}, which it may have overtaken.
+ *
+ * <p>While the {@link CallLoops} are active, small attempts of models that are not critical use a call link on one of
+ * them. It is dialled then, so only saturated gateways add a link to the workers that they use. Confined to the routing loop.
  * journal/node-links.md has the measurements.
  */
 final class DispatchChannel implements WorkerChannel<ByteBuf> {
@@ -51,7 +54,7 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(DispatchChannel.class);
 
     /** What the channels of one gateway share. */
-    record Context(Transport transport, Supplier<PolicySnapshot> policy) {}
+    record Context(Transport transport, Supplier<PolicySnapshot> policy, Supplier<@Nullable CallLoops> callLoops) {}
 
     private final Context context;
     private final Address address;
@@ -60,10 +63,11 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
     private final LongConsumer lossListener;
     private final long channelId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
 
-    /** The attempts that use a payload link. */
-    private final LongObjectMap<PayloadAttempt> payloadAttempts = new LongObjectHashMap<>();
+    /** The attempts that use a payload link. Netty's map of long keys takes linear time to remove one of many consecutive ids. */
+    private final Map<Long, PayloadAttempt> payloadAttempts = new HashMap<>();
 
     private final Map<Priority, PayloadLink> payloadLinks = new EnumMap<>(Priority.class);
+    private @Nullable PayloadLink callLink;
     private boolean mainLinkIdentified;
     private boolean workerReadsParameters;
     private boolean parameterLossLogged;
@@ -100,13 +104,14 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
     }
 
     private void sendOnPayloadLink(long attemptId, String model, GatewayMessage message, ByteBuf payload) {
-        GatewayMessage identified = addChannelId(message);
         PayloadAttempt attempt = payloadAttempts.get(attemptId);
-        if (attempt == null) {
-            attempt = new PayloadAttempt(getPayloadLink(findPriority(model)), identified);
-            payloadAttempts.put(attemptId, attempt);
-        }
-        attempt.link().sendMessage(identified, payload);
+        // A large result must not delay the small ones on a call link.
+        PayloadLink link = attempt == null || attempt.link().equals(callLink)
+                ? getPayloadLink(findPriority(model))
+                : attempt.link();
+        GatewayMessage identified = addChannelId(message);
+        payloadAttempts.put(attemptId, new PayloadAttempt(link, identified));
+        link.sendMessage(identified, payload);
     }
 
     private GatewayMessage addChannelId(GatewayMessage message) {
@@ -142,13 +147,39 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
     }
 
     private void sendDispatch(GatewayMessage message, ByteBuf payload) {
-        if (payload.readableBytes() <= MAX_INLINE_BYTES) {
+        Dispatch dispatch = message.getDispatch();
+        if (payload.readableBytes() > MAX_INLINE_BYTES) {
+            sendOnPayloadLink(dispatch.getAttemptId(), dispatch.getModel(), message, payload.retainedDuplicate());
+            return;
+        }
+        PayloadLink link = selectCallLink(dispatch);
+        if (link == null) {
             mainLink.send(mainLinkIdentified ? message : addChannelId(message), payload.retain());
             mainLinkIdentified = true;
         } else {
-            Dispatch dispatch = message.getDispatch();
-            sendOnPayloadLink(dispatch.getAttemptId(), dispatch.getModel(), message, payload.retainedDuplicate());
+            payloadAttempts.put(dispatch.getAttemptId(), new PayloadAttempt(link, message));
+            link.sendMessage(link.identified ? message : addChannelId(message), payload.retain());
+            link.identified = true;
         }
+    }
+
+    /** Returns null for the main link, which also serves until the call link is open. */
+    private @Nullable PayloadLink selectCallLink(Dispatch dispatch) {
+        CallLoops loops = context.callLoops().get();
+        // A worker of release 0.4.0 needs the channel's id in every message.
+        if (loops == null
+                || !loops.isActive()
+                || !workerReadsParameters
+                || findPriority(dispatch.getModel()) == Priority.CRITICAL) {
+            return null;
+        }
+        if (callLink == null) {
+            // This priority keeps the link on the worker's main loop.
+            callLink = new PayloadLink(Priority.CRITICAL);
+            PROTOCOL.dialPayloadLink(
+                    context.transport(), address, Priority.CRITICAL, loops.selectLoop(false), callLink);
+        }
+        return callLink.link == null || callLink.closed ? null : callLink;
     }
 
     /** Must see each message of the main link before the router does. */
@@ -184,7 +215,12 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
         if (link == null) {
             link = new PayloadLink(priority);
             payloadLinks.put(priority, link);
-            PROTOCOL.dialPayloadLink(context.transport(), address, priority, link);
+            PROTOCOL.dialPayloadLink(
+                    context.transport(),
+                    address,
+                    priority,
+                    context.transport().getIoLoops().selectLoop(priority),
+                    link);
         }
         return link;
     }
@@ -199,6 +235,9 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
     void closePayloadLinks() {
         payloadLinks.values().forEach(PayloadLink::close);
         payloadLinks.clear();
+        if (callLink != null) {
+            callLink.close();
+        }
     }
 
     private record PayloadAttempt(PayloadLink link, GatewayMessage firstMessage) {}
@@ -211,6 +250,7 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
         private final List<QueuedMessage> queuedMessages = new ArrayList<>();
 
         private @Nullable Link<GatewayMessage> link;
+        private boolean identified;
         private boolean closed;
 
         PayloadLink(Priority priority) {
@@ -279,6 +319,10 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
             lostIds.forEach(payloadAttempts::remove);
             close();
             payloadLinks.remove(priority, this);
+            if (equals(callLink)) {
+                // Each dispatch would otherwise dial at once.
+                context.transport().getLoop().schedule(PersistentLink.DEFAULT_MAX_BACKOFF_NANOS, () -> callLink = null);
+            }
             if (!lostIds.isEmpty()) {
                 LOG.info("the {} payload link to {} closed: {}", priority, address, cause);
                 lostIds.forEach(lossListener::accept);

@@ -14,6 +14,9 @@ public interface InferenceBackend {
     @Nullable
     CallHandle<ByteBuf> startCall(InferenceCall<ByteBuf> call);
 
+    /** Lets the backend use the front end's {@code callLoops} for its links. */
+    default void setCallLoops(CallLoops callLoops) {}
+
     /** Whether the gateway is warmed up, holds its lease and does not drain. */
     boolean isReady();
 

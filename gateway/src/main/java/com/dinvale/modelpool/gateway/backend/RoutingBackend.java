@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.core.routing.Router;
+import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -21,17 +22,16 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
 
     private final Scheduler.Timer reachabilityTimer;
     private final Router<ByteBuf> router;
-    private final EventClock clock;
+    private final NodeLoop loop;
     private final WorkerLinks links;
     private boolean warmedUp;
     private boolean stopping;
 
     /** {@code leader} gets the reports of unreachable workers. The owner of {@code router} closes it. */
-    public RoutingBackend(
-            Transport transport, EventClock clock, Router<ByteBuf> router, Consumer<DemandReport> leader) {
+    public RoutingBackend(Transport transport, Router<ByteBuf> router, Consumer<DemandReport> leader) {
         this.router = router;
-        this.clock = clock;
-        links = new WorkerLinks(transport, clock, router);
+        loop = transport.getLoop();
+        links = new WorkerLinks(transport, router);
         reachabilityTimer = transport.getLoop().scheduleRepeating(REACHABILITY_PERIOD_NANOS, () -> {
             List<String> workerIds = links.listUnreachableWorkers();
             if (!workerIds.isEmpty()) {
@@ -70,12 +70,17 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
 
     @Override
     public @Nullable CallHandle<ByteBuf> startCall(InferenceCall<ByteBuf> call) {
-        clock.startEvent();
+        loop.startEvent();
         try {
             return router.startCall(call);
         } finally {
-            clock.endEvent();
+            loop.endEvent();
         }
+    }
+
+    @Override
+    public void setCallLoops(CallLoops callLoops) {
+        links.setCallLoops(callLoops);
     }
 
     @Override

@@ -1,13 +1,13 @@
 package com.dinvale.modelpool.gateway.backend;
 
 import com.dinvale.modelpool.api.Address;
-import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.WorkerAddress;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.core.routing.WorkerConnection;
+import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
@@ -35,11 +35,11 @@ final class WorkerLinks implements AutoCloseable {
     private static final long UNREACHABLE_NANOS = 500_000_000;
 
     private final Transport transport;
-    private final Scheduler scheduler;
-    private final EventClock clock;
+    private final NodeLoop loop;
     private final Router<ByteBuf> router;
     private final DispatchChannel.Context channelContext;
     private final Map<String, WorkerLink> linksById = new HashMap<>();
+    private @Nullable CallLoops callLoops;
     private long progressNanos;
     private boolean firstDialFinished;
     private int answeringCount;
@@ -47,13 +47,12 @@ final class WorkerLinks implements AutoCloseable {
     /** The last time at which a worker answered while more than half of them did not. */
     private long reconnectNanos;
 
-    WorkerLinks(Transport transport, EventClock clock, Router<ByteBuf> router) {
-        this.clock = clock;
+    WorkerLinks(Transport transport, Router<ByteBuf> router) {
+        loop = transport.getLoop();
         this.transport = transport;
         this.router = router;
-        channelContext = new DispatchChannel.Context(transport, router::getPolicy);
-        scheduler = transport.getLoop();
-        progressNanos = scheduler.getNanos();
+        channelContext = new DispatchChannel.Context(transport, router::getPolicy, () -> callLoops);
+        progressNanos = loop.getNanos();
         reconnectNanos = progressNanos;
     }
 
@@ -63,7 +62,7 @@ final class WorkerLinks implements AutoCloseable {
      */
     boolean hasFinishedFirstDial() {
         firstDialFinished = firstDialFinished
-                || scheduler.getNanos() - progressNanos > FIRST_DIAL_TIMEOUT_NANOS
+                || loop.getNanos() - progressNanos > FIRST_DIAL_TIMEOUT_NANOS
                 || (!linksById.isEmpty() && router.countConnectedWorkers() >= linksById.size());
         return firstDialFinished;
     }
@@ -71,8 +70,11 @@ final class WorkerLinks implements AutoCloseable {
     /** Whether more than half of the workers have no link, or had none a moment ago and some still have none. */
     boolean isMissingWorkers() {
         return 2 * answeringCount < linksById.size()
-                || (answeringCount < linksById.size()
-                        && scheduler.getNanos() - reconnectNanos < FIRST_DIAL_TIMEOUT_NANOS);
+                || (answeringCount < linksById.size() && loop.getNanos() - reconnectNanos < FIRST_DIAL_TIMEOUT_NANOS);
+    }
+
+    void setCallLoops(CallLoops callLoops) {
+        this.callLoops = callLoops;
     }
 
     int getAnsweringCount() {
@@ -80,7 +82,7 @@ final class WorkerLinks implements AutoCloseable {
     }
 
     List<String> listUnreachableWorkers() {
-        long nowNanos = scheduler.getNanos();
+        long nowNanos = loop.getNanos();
         return linksById.values().stream()
                 .filter(link -> !link.answering && nowNanos - link.lostNanos >= UNREACHABLE_NANOS)
                 .map(link -> link.workerId)
@@ -89,7 +91,7 @@ final class WorkerLinks implements AutoCloseable {
 
     void applyDirectory(WorkerDirectory changes) {
         if (linksById.isEmpty()) {
-            progressNanos = scheduler.getNanos();
+            progressNanos = loop.getNanos();
         }
         for (String workerId : changes.getRemovedWorkerIdsList()) {
             WorkerLink link = linksById.get(workerId);
@@ -141,7 +143,7 @@ final class WorkerLinks implements AutoCloseable {
         /** The worker has sent a message on the open link. */
         private boolean answering;
 
-        private long lostNanos = scheduler.getNanos();
+        private long lostNanos = loop.getNanos();
 
         WorkerLink(WorkerAddress worker) {
             workerId = worker.getWorkerId();
@@ -166,7 +168,7 @@ final class WorkerLinks implements AutoCloseable {
 
         @Override
         public void onOpened(Link<GatewayMessage> link) {
-            progressNanos = scheduler.getNanos();
+            progressNanos = loop.getNanos();
             channel = new DispatchChannel(
                     channelContext, Address.parseAddress(address), link, this::forwardMessage, this::forwardLoss);
             connection = router.connectWorker(workerId, channel);
@@ -176,7 +178,7 @@ final class WorkerLinks implements AutoCloseable {
         public void onMessage(WorkerMessage message, ByteBuf payload) {
             checkIdentity(message.getReplicaTable().getWorkerId());
             if (!answering) {
-                reconnectNanos = 2 * answeringCount < linksById.size() ? scheduler.getNanos() : reconnectNanos;
+                reconnectNanos = 2 * answeringCount < linksById.size() ? loop.getNanos() : reconnectNanos;
                 answering = true;
                 answeringCount++;
             }
@@ -202,11 +204,11 @@ final class WorkerLinks implements AutoCloseable {
 
         private void forwardMessage(WorkerMessage message, ByteBuf payload) {
             if (connection != null) {
-                clock.startEvent();
+                loop.startEvent();
                 try {
                     connection.onMessage(message, payload);
                 } finally {
-                    clock.endEvent();
+                    loop.endEvent();
                 }
             }
         }
@@ -219,7 +221,7 @@ final class WorkerLinks implements AutoCloseable {
             if (answering) {
                 answering = false;
                 answeringCount--;
-                lostNanos = scheduler.getNanos();
+                lostNanos = loop.getNanos();
             }
             if (channel != null) {
                 channel.closePayloadLinks();

@@ -24,8 +24,8 @@ import com.dinvale.modelpool.core.quota.QuotaManager;
 import com.dinvale.modelpool.core.recovery.EpochPromises;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
 import com.dinvale.modelpool.gateway.backend.ByteBufPayloads;
-import com.dinvale.modelpool.gateway.backend.EventClock;
 import com.dinvale.modelpool.gateway.backend.RoutingBackend;
+import com.dinvale.modelpool.transport.EventClock;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.link.LeaderLink;
@@ -102,13 +102,13 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                 hello.getGateway().getSocketId(),
                 hello.getIncarnation(),
                 store.getInitialPolicy(),
-                clock.getScheduler(),
-                clock.wrapScheduler(BootTimeScheduler.wrapScheduler(transport.getLoop())),
+                clock,
+                clock.wrapClock(BootTimeScheduler.wrapScheduler(transport.getLoop())),
                 new SplittableRandom(),
                 new CoreHost());
         coordinator = core.getCoordinator();
         slowDetector = core.getSlowDetector();
-        backend = new RoutingBackend(transport, clock, core.getRouter(), this::reportDemand);
+        backend = new RoutingBackend(transport, core.getRouter(), this::reportDemand);
         coordinator.awaitLeader();
         leaderLink = new LeaderLink(transport, controllers, new LeaderListener());
     }

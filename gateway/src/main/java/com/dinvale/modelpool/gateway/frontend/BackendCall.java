@@ -11,6 +11,7 @@ import com.dinvale.modelpool.core.routing.CallTrace;
 import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.gateway.frontend.FrontendState.ModelAccount;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
+import com.dinvale.modelpool.transport.link.Link;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -264,7 +265,8 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
 
     @Override
     public void onResult(String digest, ByteBuf outputs, CallTrace trace) {
-        runOnConnection(new Result(call, digest, outputs.slice().retain(), trace));
+        runOnConnection(new Result(
+                call, digest, origin.routing ? outputs.slice().retain() : Link.retainPayload(outputs), trace));
     }
 
     @Override

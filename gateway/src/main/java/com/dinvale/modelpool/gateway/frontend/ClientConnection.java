@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class ClientConnection implements Executor {
     final FrontendState state;
     final Channel channel;
     final ArrivalTimes arrivalTimes;
+    final AtomicInteger openCallCount = new AtomicInteger();
     final BufferBudget.ConnectionUsage usage = new BufferBudget.ConnectionUsage();
     /** Belongs to the {@link ReadScheduler}. */
     int turnReadCount;
@@ -52,6 +54,7 @@ final class ClientConnection implements Executor {
 
     private long callCount;
     private long criticalUntilNanos;
+    private boolean recentlyCritical;
     private boolean retired;
     private boolean refusalRead;
     private boolean uploadRead;
@@ -147,6 +150,7 @@ final class ClientConnection implements Executor {
             retire();
         }
         protocol.checkTimeouts(nowNanos, state.getIdleTimeoutNanos(multiplexed), state.tuning.transferTimeoutNanos());
+        recentlyCritical &= nowNanos - criticalUntilNanos < 0;
         moveTo(classifier.getTrafficClass());
     }
 
@@ -192,13 +196,14 @@ final class ClientConnection implements Executor {
         }
     }
 
-    private void moveTo(TrafficClass targetClass) {
+    private void moveTo(TrafficClass trafficClass) {
+        TrafficClass spreadClass = recentlyCritical ? TrafficClass.LIGHT_CRITICAL : TrafficClass.LIGHT_BULK;
+        TrafficClass targetClass =
+                trafficClass == TrafficClass.LIGHT && state.callLoops.isActive() ? spreadClass : trafficClass;
         if (targetClass == loopClass || moving || isInputClosed() || !canMove()) {
             return;
         }
-        ConnectionLoop target = targetClass == TrafficClass.LIGHT
-                ? state.routingLoop
-                : state.selectIoLoop(targetClass == TrafficClass.CRITICAL);
+        ConnectionLoop target = state.selectLoop(targetClass);
         if (target.equals(loop)) {
             loopClass = targetClass;
             return;
@@ -247,6 +252,7 @@ final class ClientConnection implements Executor {
 
     /** A request for a critical model was admitted, which exempts the connection from throttling. */
     void recordCriticalCall(long nowNanos) {
+        recentlyCritical = true;
         criticalUntilNanos = nowNanos + CRITICAL_MEMORY_NANOS;
     }
 

@@ -107,7 +107,7 @@ final class ClientListener extends ChannelInboundHandlerAdapter {
         channel.config().setKeepAlive(true);
         ArrivalTimes.install(channel);
         if (credentials == null) {
-            ConnectionLoop target = state.selectIoLoop(false);
+            ConnectionLoop target = state.selectLoop(TrafficClass.BULK);
             register(
                     channel,
                     target.loop,

@@ -25,8 +25,8 @@ final class ConnectionLoop {
     ConnectionLoop(NodeLoop loop, NodeLoop routingLoop, KeyMode keyMode, LongAdder throttleCount) {
         this.loop = loop;
         routing = loop.equals(routingLoop);
-        toRoutingLoop = new TaskPipe(loop, routingLoop);
-        fromRoutingLoop = new TaskPipe(routingLoop, loop);
+        toRoutingLoop = loop.getPipeTo(routingLoop);
+        fromRoutingLoop = routingLoop.getPipeTo(loop);
         clientKeys = new ClientKeys(keyMode);
         readScheduler = new ReadScheduler(loop, throttleCount);
     }
@@ -37,6 +37,9 @@ final class ConnectionLoop {
 
     /** Applies the timeouts of this loop's connections. May be called from any thread. */
     void startSweep() {
+        if (loop.getEventLoop().isShuttingDown()) {
+            return;
+        }
         loop.execute(() -> {
             long nowNanos = loop.getNanos();
             List.copyOf(connections).forEach(connection -> connection.sweep(nowNanos));

@@ -95,6 +95,7 @@ public final class Frontend implements MeterBinder, AutoCloseable {
             throw e;
         }
         NodeLoop loop = transport.getLoop();
+        loop.execute(() -> state.backend.setCallLoops(state.callLoops));
         sweepTimer = loop.callAndWait(() -> loop.scheduleRepeating(state.tuning.sweepPeriodNanos(), state::startSweep));
     }
 
@@ -132,7 +133,7 @@ public final class Frontend implements MeterBinder, AutoCloseable {
         state.connections.forEach(connection -> connection.execute(connection::retire));
         waitUntil(() -> false, Duration.ofNanos(state.tuning.drainGraceNanos()));
         stopAdmission.run();
-        ConnectionDrain drain = new ConnectionDrain(state.openCallCount::get, state.connections::size, timeout);
+        ConnectionDrain drain = new ConnectionDrain(state::countOpenCalls, state.connections::size, timeout);
         boolean finished = drain.awaitCalls();
 
         drain.awaitConnections(
@@ -156,9 +157,14 @@ public final class Frontend implements MeterBinder, AutoCloseable {
         registerGauge(registry, "connections", "Open client connections", it -> it.connections.size());
         registerGauge(
                 registry,
+                "call_threads_active",
+                "1 while small calls are spread over several threads, because one would be saturated",
+                it -> it.callLoops.isActive() ? 1 : 0);
+        registerGauge(
+                registry,
                 "open_calls",
                 "Inference calls from their first byte to their reply's last",
-                it -> it.openCallCount.get());
+                FrontendState::countOpenCalls);
         registerGauge(registry, "buffered_bytes", "Bytes reserved for request and reply bodies", it ->
                 (double) it.budget.getReservedBytes());
         registerCounter(
@@ -209,6 +215,7 @@ public final class Frontend implements MeterBinder, AutoCloseable {
         handshakeQueues.forEach(queue -> queue.loop.close());
         state.connections.forEach(connection -> connection.execute(connection.channel::close));
         waitUntil(state.connections::isEmpty, CLOSE_TIMEOUT);
+        state.callLoops.close();
         state.codecThreads.close();
     }
 }

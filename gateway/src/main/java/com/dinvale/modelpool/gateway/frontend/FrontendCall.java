@@ -94,7 +94,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         arrivalNanos = connection.arrivalTimes.getArrivalNanos();
         body = new RequestBody(connection.channel.alloc(), nowNanos);
         memory = new CallMemory(connection, codec, headers);
-        state.openCallCount.incrementAndGet();
+        connection.openCallCount.incrementAndGet();
     }
 
     /** Lets the client send the rest of the body. May be called twice. */
@@ -625,7 +625,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                 reportCall(Reason.DEADLINE);
             }
             phase = Phase.CLOSED;
-            state.openCallCount.decrementAndGet();
+            connection.openCallCount.decrementAndGet();
             endBackendCall(null);
             releaseMemory();
         }

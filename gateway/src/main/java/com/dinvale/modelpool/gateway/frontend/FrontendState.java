@@ -6,8 +6,10 @@ import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.gateway.backend.CallLoops;
 import com.dinvale.modelpool.gateway.backend.InferenceBackend;
 import com.dinvale.modelpool.gateway.backend.ReplyCounts;
+import com.dinvale.modelpool.gateway.frontend.TrafficClassifier.TrafficClass;
 import com.dinvale.modelpool.gateway.telemetry.CallRecord;
 import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
@@ -46,13 +48,13 @@ final class FrontendState {
     /** The loop to which the backend is confined. */
     final ConnectionLoop routingLoop;
 
+    final CallLoops callLoops;
     final CodecThreads codecThreads;
     final BufferBudget budget = new BufferBudget();
     final BufferBudget.Usage metadataUsage = new BufferBudget.Usage();
     final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
     final AtomicInteger restConnectionCount = new AtomicInteger();
     final AtomicInteger grpcConnectionCount = new AtomicInteger();
-    final AtomicInteger openCallCount = new AtomicInteger();
     final AtomicInteger openStreamCount = new AtomicInteger();
     final LongAdder bufferRefusalCount = new LongAdder();
     final LongAdder slowClientCount = new LongAdder();
@@ -78,6 +80,7 @@ final class FrontendState {
         this.keyMode = keyMode;
         maxConnectionAgeNanos = maxConnectionAge.toNanos();
         ioLoops = transport.getIoLoops();
+        callLoops = new CallLoops(transport.getLoop(), ioLoops.getBulkLoops().size());
         codecThreads = new CodecThreads(ioLoops.getBulkLoops().size());
         routingLoop = new ConnectionLoop(transport.getLoop(), transport.getLoop(), keyMode, throttleCount);
         loops.put(transport.getLoop(), routingLoop);
@@ -88,8 +91,21 @@ final class FrontendState {
                 loop, unused -> new ConnectionLoop(loop, routingLoop.loop, keyMode, throttleCount));
     }
 
-    ConnectionLoop selectIoLoop(boolean critical) {
-        return getLoop(ioLoops.selectLoop(critical ? Priority.CRITICAL : Priority.BULK));
+    ConnectionLoop selectLoop(TrafficClass trafficClass) {
+        return getLoop(
+                switch (trafficClass) {
+                    case LIGHT -> routingLoop.loop;
+                    case LIGHT_CRITICAL -> callLoops.selectLoop(true);
+                    case LIGHT_BULK -> callLoops.selectLoop(false);
+                    case CRITICAL -> ioLoops.selectLoop(Priority.CRITICAL);
+                    case BULK -> ioLoops.selectLoop(Priority.BULK);
+                });
+    }
+
+    int countOpenCalls() {
+        return connections.stream()
+                .mapToInt(connection -> connection.openCallCount.get())
+                .sum();
     }
 
     /**
@@ -157,6 +173,7 @@ final class FrontendState {
 
     /** Has every loop apply the timeouts of its connections. */
     void startSweep() {
+        callLoops.sampleUtilization();
         loops.values().forEach(ConnectionLoop::startSweep);
         accounts.keySet().removeIf(name -> backend.getPolicy().findModel(name) == null);
     }

@@ -10,6 +10,10 @@ final class TrafficClassifier {
     enum TrafficClass {
         /** Small calls, admitted or refused, which cost less than passing them between threads. They use the routing loop. */
         LIGHT,
+        /** Small calls while the {@code CallLoops} are active, some of them for critical models. */
+        LIGHT_CRITICAL,
+        /** The same without a critical one. */
+        LIGHT_BULK,
         /** Large calls of critical models. */
         CRITICAL,
         /** Large calls of other models, and connections that have had no call yet. */

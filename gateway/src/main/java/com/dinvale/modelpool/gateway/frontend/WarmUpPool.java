@@ -32,8 +32,8 @@ import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.core.routing.RouterHost;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
 import com.dinvale.modelpool.gateway.backend.ByteBufPayloads;
-import com.dinvale.modelpool.gateway.backend.EventClock;
 import com.dinvale.modelpool.gateway.backend.RoutingBackend;
+import com.dinvale.modelpool.transport.EventClock;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
@@ -77,8 +77,7 @@ final class WarmUpPool implements RouterHost<ByteBuf>, ByteBufPayloads {
 
     /** The workers' listeners close with the loop of {@code transport}. */
     WarmUpPool(Transport transport, RoutingOptions options) {
-        EventClock clock = new EventClock(transport.getLoop());
-        scheduler = clock.getScheduler();
+        scheduler = new EventClock(transport.getLoop());
         quota = new WarmUpQuota(scheduler, policy);
         List<Tensor> tensors =
                 List.of(Tensor.createBytes("output", Digests.getHex(DIGEST).getBytes(US_ASCII)));
@@ -95,8 +94,8 @@ final class WarmUpPool implements RouterHost<ByteBuf>, ByteBufPayloads {
                     .setWorkerId(workerId)
                     .setLinkAddress(new Address(WarmUp.LOOPBACK.host(), port).toString()));
         }
-        backend = new RoutingBackend(
-                transport, clock, new Router<>(scheduler, new SplittableRandom(), this, options), _ -> {});
+        backend =
+                new RoutingBackend(transport, new Router<>(scheduler, new SplittableRandom(), this, options), _ -> {});
         backend.getRouter().applyPolicy(policy);
         backend.applyDirectory(directory.build());
         backend.markWarmedUp();

@@ -53,6 +53,7 @@ class DispatchChannelTest {
     private final NodeLoop workerLoop = new NodeLoop("worker");
     private final IoLoops gatewayIo = IoLoops.startLoops(gatewayLoop, 1, 1);
     private final IoLoops workerIo = IoLoops.startLoops(workerLoop, 1, 1);
+    private final CallLoops callLoops = new CallLoops(gatewayLoop, 2);
     private final BlockingQueue<Link<WorkerMessage>> acceptedLinks = new LinkedBlockingQueue<>();
     private final BlockingQueue<Received> requests = new LinkedBlockingQueue<>();
     private final BlockingQueue<byte[]> results = new LinkedBlockingQueue<>();
@@ -80,7 +81,7 @@ class DispatchChannelTest {
             @Override
             public void onOpened(Link<GatewayMessage> link) {
                 channel.complete(new DispatchChannel(
-                        new DispatchChannel.Context(gateway, () -> POLICY),
+                        new DispatchChannel.Context(gateway, () -> POLICY, () -> callLoops),
                         address,
                         link,
                         (message, payload) -> results.add(ByteBufUtil.getBytes(payload)),
@@ -104,6 +105,7 @@ class DispatchChannelTest {
 
     @AfterEach
     void stopLoops() {
+        callLoops.close();
         gatewayIo.close();
         workerIo.close();
         gatewayLoop.close();
@@ -182,6 +184,37 @@ class DispatchChannelTest {
         assertThat(credit.message().getChannelId()).isNotZero().isEqualTo(channelId);
         credit.link().close();
         assertThat(lostAttemptIds.take()).isEqualTo(1);
+    }
+
+    @Test
+    void saturatedGatewayMovesOnlyOtherThanCriticalAttemptsToACallLink() throws Exception {
+        workerMainLink.send(WorkerMessage.newBuilder()
+                .setReplicaTable(ReplicaTable.newBuilder().setReadsParameters(true))
+                .build());
+        results.take();
+        callLoops.recordUtilization(0.95);
+        callLoops.recordUtilization(0.95);
+        long attemptId = 0;
+        Received bulk;
+        do {
+            sendDispatch(++attemptId, "bulk", SMALL);
+            bulk = requests.take();
+        } while (bulk.link().equals(workerMainLink));
+        assertThat(attemptId)
+                .as("the first attempt does not wait for the handshake")
+                .isGreaterThan(1);
+        assertThat(bulk.message().getChannelId()).isNotZero();
+        sendResult(bulk, SMALL);
+        assertThat(results.take()).isEqualTo(SMALL);
+
+        sendDispatch(++attemptId, "critical", SMALL);
+        assertThat(requests.take().link()).isSameAs(workerMainLink);
+
+        sendDispatch(++attemptId, "bulk", SMALL);
+        requests.take().link().close();
+        assertThat(lostAttemptIds.take()).isEqualTo(attemptId);
+        sendDispatch(++attemptId, "bulk", SMALL);
+        assertThat(requests.take().link()).isSameAs(workerMainLink);
     }
 
     @Test

@@ -3,7 +3,9 @@ package com.dinvale.modelpool.gateway.frontend;
 import static com.dinvale.modelpool.gateway.frontend.RawGrpcClient.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
+import com.dinvale.modelpool.gateway.backend.CallLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.http.Http1ServerConnection;
@@ -104,6 +106,33 @@ class ConnectionPlacementTest {
         waitForLoop(List.of(fixture.loop));
         sendRequests("QUOTA_EXCEEDED", LARGE, 1);
         waitForLoop(fixture.ioLoops.getBulkLoops());
+    }
+
+    @Test
+    void smallCallsLeaveTheRoutingLoopOnlyWhileItIsSaturated() throws IOException {
+        sendRequests("echo", SMALL, 2);
+        waitForLoop(List.of(fixture.loop));
+        CallLoops callLoops = fixture.state.callLoops;
+        Scheduler.Timer saturation = fixture.loop.callAndWait(
+                () -> fixture.loop.scheduleRepeating(1_000_000, () -> callLoops.recordUtilization(1.5)));
+        List<NodeLoop> bulkLoops = List.of(callLoops.selectLoop(false), callLoops.selectLoop(false));
+        waitForLoop(bulkLoops);
+        sendRequests("echo", SMALL, 10);
+        sendRequests("QUOTA_EXCEEDED", SMALL, 10);
+
+        sendRequests("critical", SMALL, 1);
+        waitForLoop(List.of(callLoops.selectLoop(true), callLoops.selectLoop(true)));
+        sendRequests("critical", SMALL, 1);
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        bulkLoops.forEach(loop -> loop.execute(resumed::join));
+        try {
+            sendRequests("critical", SMALL, 10);
+        } finally {
+            resumed.complete(null);
+        }
+
+        fixture.loop.execute(saturation::cancel);
+        waitForLoop(List.of(fixture.loop));
     }
 
     @Test

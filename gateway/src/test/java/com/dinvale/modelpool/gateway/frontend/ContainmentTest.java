@@ -99,7 +99,7 @@ class ContainmentTest {
         for (int count = 0; count < 50; count++) {
             sendRest("POST /v2/models/echo/infer HTTP/1.1\r\nContent-Length: 60000000\r\n\r\n{");
         }
-        fixture.waitUntil("50 uploads", () -> fixture.state.openCallCount.get() == 50);
+        fixture.waitUntil("50 uploads", () -> fixture.state.countOpenCalls() == 50);
         fixture.waitUntil("four early admissions", () -> fixture.admissionCount.get() == 4);
         assertThat(fixture.loop.callAndWait(fixture.state.budget::getReservedBytes))
                 .isLessThan(4 << 20);
@@ -231,8 +231,7 @@ class ContainmentTest {
         int streamId = grpc.sendInference(createRequest("hold", new byte[10]));
         Socket held = sendRest(formatRequest("hold", BODY, ""));
         Socket uploading = sendRest("POST /v2/models/echo/infer HTTP/1.1\r\nContent-Length: 100\r\n\r\n{");
-        fixture.waitUntil(
-                "three calls", () -> fixture.heldReplies.size() == 2 && fixture.state.openCallCount.get() == 3);
+        fixture.waitUntil("three calls", () -> fixture.heldReplies.size() == 2 && fixture.state.countOpenCalls() == 3);
 
         assertThat(fixture.frontend.drain(Duration.ZERO, () -> {})).isFalse();
 

@@ -164,7 +164,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     void waitUntilIdle() {
         waitUntil(
                 "no call, stream or reserved byte",
-                () -> state.openCallCount.get() == 0
+                () -> state.countOpenCalls() == 0
                         && state.openStreamCount.get() == 0
                         && state.budget.getReservedBytes() == 0);
     }

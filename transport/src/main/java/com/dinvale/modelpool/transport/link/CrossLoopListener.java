@@ -1,8 +1,9 @@
 package com.dinvale.modelpool.transport.link;
 
-import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.TaskPipe;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,49 +12,64 @@ import org.slf4j.LoggerFactory;
 final class CrossLoopListener<R extends MessageLite, S extends MessageLite> implements LinkListener<R, S> {
     private static final Logger LOG = LoggerFactory.getLogger(CrossLoopListener.class);
 
-    private final NodeLoop loop;
+    private final TaskPipe pipe;
     private final LinkListener<R, S> listener;
-    /** Confined to {@code loop}. */
+    /** Confined to the listener's loop. */
     private @Nullable Link<S> link;
 
-    CrossLoopListener(NodeLoop loop, LinkListener<R, S> listener) {
-        this.loop = loop;
+    CrossLoopListener(TaskPipe pipe, LinkListener<R, S> listener) {
+        this.pipe = pipe;
         this.listener = listener;
     }
 
     @Override
     public void onOpened(Link<S> opened) {
-        loop.execute(() -> {
+        pipe.execute(() -> {
             link = opened;
-            deliverEvent(() -> listener.onOpened(opened));
+            try {
+                listener.onOpened(opened);
+            } catch (RuntimeException e) {
+                closeLink(opened, e);
+            }
         });
     }
 
     @Override
     public void onMessage(R message, ByteBuf payload) {
-        payload.retain();
-        loop.execute(() -> {
-            deliverEvent(() -> listener.onMessage(message, payload));
-            payload.release();
-        });
+        pipe.execute(new Delivery(message, Link.retainPayload(payload)));
     }
 
-    private void deliverEvent(Runnable event) {
-        if (link == null || link.isClosedLocally()) {
-            return;
+    private final class Delivery implements Runnable {
+        private final R message;
+        private final ByteBuf payload;
+
+        Delivery(R message, ByteBuf payload) {
+            this.message = message;
+            this.payload = payload;
         }
-        try {
-            event.run();
-        } catch (RuntimeException e) {
-            LOG.error("closing the link with {}", link.getChannel().remoteAddress(), e);
-            link.close();
+
+        @Override
+        public void run() {
+            Link<S> opened = Objects.requireNonNull(link);
+            try {
+                if (!opened.isClosedLocally()) {
+                    listener.onMessage(message, payload);
+                }
+            } catch (RuntimeException e) {
+                closeLink(opened, e);
+            } finally {
+                payload.release();
+            }
         }
+    }
+
+    private static void closeLink(Link<?> failed, RuntimeException cause) {
+        LOG.error("closing the link with {}", failed.getChannel().remoteAddress(), cause);
+        failed.close();
     }
 
     @Override
     public void onClosed(String cause) {
-        if (!loop.getEventLoop().isShuttingDown()) {
-            loop.execute(() -> listener.onClosed(cause));
-        }
+        pipe.execute(() -> listener.onClosed(cause));
     }
 }

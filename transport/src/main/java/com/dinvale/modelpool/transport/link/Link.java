@@ -6,6 +6,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.util.ReferenceCountUtil;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Link<S extends MessageLite> {
     public static final int MAX_MESSAGE_BYTES = 80 << 20;
     public static final int FRAGMENT_BYTES = 64 << 10;
+    private static final int MAX_COPIED_BYTES = 1024;
     static final int FRAME_PREFIX_BYTES = 5;
     static final byte WHOLE = 0;
     static final byte FRAGMENT = 1;
@@ -52,6 +55,10 @@ public final class Link<S extends MessageLite> {
 
     private final Channel channel;
     private final NodeLoop loop;
+
+    /** From the transport's loop to {@link #loop}. */
+    private final Executor pipe;
+
     private final @Nullable Priority payloadPriority;
     private final Queue<QueuedBody> largeBodies = new ArrayDeque<>(1);
     private final Runnable flushTask = this::flushWrites;
@@ -71,8 +78,9 @@ public final class Link<S extends MessageLite> {
     private boolean closing;
     private volatile boolean closedLocally;
 
-    Link(Channel channel, NodeLoop loop, @Nullable Priority payloadPriority) {
+    Link(Channel channel, NodeLoop transportLoop, NodeLoop loop, @Nullable Priority payloadPriority) {
         this.loop = loop;
+        pipe = transportLoop.equals(loop) ? loop : transportLoop.getPipeTo(loop);
         this.channel = channel;
         this.payloadPriority = payloadPriority;
     }
@@ -91,7 +99,14 @@ public final class Link<S extends MessageLite> {
         if (loop.isCurrentThread()) {
             writeMessage(message, payload);
         } else {
-            loop.execute(() -> writeMessage(message, payload));
+            pipe.execute(new Write<>(this, message, payload));
+        }
+    }
+
+    private record Write<S extends MessageLite>(Link<S> link, S message, ByteBuf payload) implements Runnable {
+        @Override
+        public void run() {
+            link.writeMessage(message, payload);
         }
     }
 
@@ -159,7 +174,7 @@ public final class Link<S extends MessageLite> {
     /** If no byte of {@code message} has left yet, frees its payload and sends {@code substitute} instead, as the last. */
     public void replaceUnsent(S message, S substitute) {
         if (!loop.isCurrentThread()) {
-            loop.execute(() -> replaceUnsent(message, substitute));
+            pipe.execute(() -> replaceUnsent(message, substitute));
             return;
         }
         for (Iterator<QueuedBody> bodies = largeBodies.iterator(); bodies.hasNext(); ) {
@@ -172,6 +187,19 @@ public final class Link<S extends MessageLite> {
                 return;
             }
         }
+    }
+
+    /**
+     * Returns the contents of a received {@code payload} for another thread, which must release them. A small one is copied,
+     * because threads that share a read buffer contend for its reference count.
+     */
+    public static ByteBuf retainPayload(ByteBuf payload) {
+        if (!payload.isReadable()) {
+            return Unpooled.EMPTY_BUFFER;
+        }
+        return payload.isDirect() && payload.readableBytes() <= MAX_COPIED_BYTES
+                ? Unpooled.wrappedBuffer(ByteBufUtil.getBytes(payload))
+                : payload.slice().retain();
     }
 
     /** Encodes {@code message} once, for {@link #sendFrame} on many links. The caller releases the frame. */
@@ -240,7 +268,7 @@ public final class Link<S extends MessageLite> {
     public void close() {
         if (!closedLocally) {
             closedLocally = true;
-            loop.execute(() -> {
+            pipe.execute(() -> {
                 writeFrames();
                 discardWrites();
                 channel.flush().close();

@@ -73,14 +73,13 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
         linkLoop = transport.getLoop();
     }
 
-    /** Makes this a payload link, and returns the loop that its connection must be on. */
-    NodeLoop assignPayloadLoop(Priority priority) {
+    /** Makes this a payload link, whose connection must be on {@code loop}. */
+    void assignPayloadLoop(Priority priority, NodeLoop loop) {
         payloadPriority = priority;
-        linkLoop = transport.getIoLoops().selectLoop(priority);
-        if (!linkLoop.equals(transport.getLoop())) {
-            listener = new CrossLoopListener<>(transport.getLoop(), listener);
+        linkLoop = loop;
+        if (!loop.equals(transport.getLoop())) {
+            listener = new CrossLoopListener<>(loop.getPipeTo(transport.getLoop()), listener);
         }
-        return linkLoop;
     }
 
     @Override
@@ -128,11 +127,13 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
             preambleReceived = true;
             cancelPreambleTimeout();
             Priority requested = readPreamble(context, input);
-            NodeLoop loop = requested == null ? transport.getLoop() : assignPayloadLoop(requested);
-            if (loop.equals(transport.getLoop())) {
+            if (requested != null) {
+                assignPayloadLoop(requested, transport.getIoLoops().selectLoop(requested));
+            }
+            if (requested == null || linkLoop.equals(transport.getLoop())) {
                 openLink(context.channel());
             } else {
-                loop.adoptChannel(context.channel()).thenAccept(this::resumeDecoding);
+                linkLoop.adoptChannel(context.channel()).thenAccept(this::resumeDecoding);
             }
         }
     }
@@ -155,7 +156,7 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
             channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PAYLOAD_LINK_IDLE_SECONDS);
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, PAYLOAD_LINK_IDLE_SECONDS * 1000);
         }
-        link = new Link<>(channel, linkLoop, payloadPriority);
+        link = new Link<>(channel, transport.getLoop(), linkLoop, payloadPriority);
         listener.onOpened(link);
     }
 

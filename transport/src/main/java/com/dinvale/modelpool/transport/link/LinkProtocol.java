@@ -63,12 +63,14 @@ public record LinkProtocol<C extends MessageLite, S extends MessageLite>(
     }
 
     /**
-     * Dials a payload link: its connection runs on an I/O loop of {@code priority} at both ends, while both listeners
-     * stay on their transport's loop.
+     * Dials a payload link: its connection runs on {@code loop}, and at the peer on an I/O loop of {@code priority}, while
+     * both listeners stay on their transport's loop.
      */
-    public void dialPayloadLink(Transport transport, Address address, Priority priority, LinkListener<S, C> listener) {
+    public void dialPayloadLink(
+            Transport transport, Address address, Priority priority, NodeLoop loop, LinkListener<S, C> listener) {
         LinkHandler<S, C> handler = createDialHandler(transport, listener);
-        connectHandler(transport, address, handler.assignPayloadLoop(priority), handler, () -> {});
+        handler.assignPayloadLoop(priority, loop);
+        connectHandler(transport, address, loop, handler, () -> {});
     }
 
     private LinkHandler<S, C> createDialHandler(Transport transport, LinkListener<S, C> listener) {

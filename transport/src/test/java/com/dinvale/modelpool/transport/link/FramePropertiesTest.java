@@ -87,7 +87,7 @@ class FramePropertiesTest {
                 context.write(written, promise);
             }
         }));
-        Link<GatewayMessage> link = new Link<>(channel, loop, null);
+        Link<GatewayMessage> link = new Link<>(channel, loop, loop, null);
         payloadSizes.forEach(
                 size -> link.send(LinkTest.createMessage(size), Unpooled.wrappedBuffer(createPayload(size))));
         CompletableFuture<Long> pendingBytes;

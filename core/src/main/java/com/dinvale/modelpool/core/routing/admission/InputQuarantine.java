@@ -76,6 +76,11 @@ public final class InputQuarantine {
         }
     }
 
+    /** Whether any input was in a recent crash. Otherwise a request needs no check. */
+    public boolean hasSuspects() {
+        return !suspectSizes.isEmpty();
+    }
+
     public boolean containsInput(int byteCount, LongSupplier checksum) {
         InputChecksum input = findSuspect(byteCount, checksum);
         return input != null && weightsByInput.getOrDefault(input, 0) >= THRESHOLDS.maxModelFailures();
@@ -89,7 +94,7 @@ public final class InputQuarantine {
 
     /** Returns the input if it was in a crash. Calls {@code checksum} only if one of {@code byteCount} bytes was. */
     private @Nullable InputChecksum findSuspect(int byteCount, LongSupplier checksum) {
-        if (suspectSizes.isEmpty() || !suspectSizes.contains(byteCount)) {
+        if (!suspectSizes.contains(byteCount)) {
             return null;
         }
         InputChecksum input = InputChecksum.newBuilder()

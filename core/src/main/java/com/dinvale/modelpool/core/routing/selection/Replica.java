@@ -1,10 +1,12 @@
 package com.dinvale.modelpool.core.routing.selection;
 
 import com.dinvale.modelpool.api.ExecutionShape;
+import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.routing.health.ReplicaHealth;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
+import com.google.protobuf.ByteString;
 
 /** A ready replica, and this gateway's attempts on it. */
 public final class Replica {
@@ -32,6 +34,13 @@ public final class Replica {
 
     public final ReplicaVersion version;
     public final String digest;
+
+    /** What each dispatch repeats, as encoded once. */
+    private final ByteString encodedModel;
+
+    private final ByteString encodedDigest;
+    private final ByteString encodedRuntime;
+
     public final Slots slots;
     public final ReplicaHealth health;
 
@@ -53,10 +62,22 @@ public final class Replica {
         this.zone = zone;
         this.version = version;
         digest = version.getDigest();
+        encodedModel = ByteString.copyFromUtf8(model.name);
+        encodedDigest = ByteString.copyFromUtf8(digest);
+        encodedRuntime = ByteString.copyFromUtf8(version.getRuntime());
         this.slots = slots;
         this.health = health;
         attemptCounts = new int[Math.max(1, slots.exclusiveCount + slots.sharedCount)];
         backoffEndNanos = model.gateway.scheduler.getNanos();
+    }
+
+    /** Returns a dispatch that names this replica. */
+    public Dispatch.Builder createDispatch() {
+        return Dispatch.newBuilder()
+                .setModelBytes(encodedModel)
+                .setDigestBytes(encodedDigest)
+                .setRuntimeBytes(encodedRuntime)
+                .setMemoryBytes(version.getMemoryBytes());
     }
 
     public int getSlotCount() {
