@@ -1,5 +1,8 @@
 package com.dinvale.modelpool.controller;
 
+import com.dinvale.modelpool.transport.link.LeaderLink;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
 import com.dinvale.modelpool.api.proto.NodeMessage;
@@ -23,9 +26,35 @@ final class LinkThread implements AutoCloseable {
     private final Semaphore freeQueueBytes = new Semaphore(SESSIONS.maxQueuedBytes());
     private volatile long polledNanos = ioLoop.getNanos();
 
+    /** When the main loop last ran an event. */
+    private volatile long progressNanos = ioLoop.getNanos();
+
+    /** The links of sessions. Confined to the I/O loop. */
+    private final Set<NodeLink> sessionLinks = new LinkedHashSet<>();
+
     LinkThread(NodeLoop mainLoop) {
         this.mainLoop = mainLoop;
-        ioLoop.execute(() -> ioLoop.scheduleRepeating(Planner.ROUND_NANOS, () -> polledNanos = ioLoop.getNanos()));
+        ioLoop.execute(() -> {
+            ioLoop.scheduleRepeating(Planner.ROUND_NANOS, () -> polledNanos = ioLoop.getNanos());
+            ioLoop.scheduleRepeating(SESSIONS.tickPeriod().toNanos(), this::sendHeartbeats);
+        });
+    }
+
+    /** Makes this thread send heartbeats on {@code link} until it closes. */
+    void startHeartbeats(NodeLink link) {
+        ioLoop.execute(() -> sessionLinks.add(link));
+    }
+
+    /** A busy main loop delays no heartbeat. A stuck one ends them, because it would not notice that it no longer leads. */
+    private void sendHeartbeats() {
+        long nowNanos = ioLoop.getNanos();
+        if (nowNanos - progressNanos < LeaderLink.LEADER_HEARTBEAT_NANOS || isQueueEmpty()) {
+            sessionLinks.removeIf(link -> !link.sendDueHeartbeat(nowNanos));
+        }
+    }
+
+    private boolean isQueueEmpty() {
+        return freeQueueBytes.availablePermits() == SESSIONS.maxQueuedBytes();
     }
 
     NodeLoop getIoLoop() {
@@ -58,6 +87,7 @@ final class LinkThread implements AutoCloseable {
         freeQueueBytes.acquireUninterruptibly(byteCount);
         Runnable task = () -> {
             freeQueueBytes.release(byteCount);
+            progressNanos = mainLoop.getNanos();
             event.run();
         };
         try {

@@ -47,7 +47,6 @@ final class NodeConnection implements NodeSession {
     private long gapEndRevision;
 
     private long lastMessageNanos;
-    private long lastSendNanos;
     private long lastUnpausedNanos;
 
     /** {@code helloHandler} must call {@link #beginSession}, {@link #requestPolicy}, {@link #requestPromise} or {@link #redirectNode}. */
@@ -123,6 +122,9 @@ final class NodeConnection implements NodeSession {
         registry = owner;
         lastUnpausedNanos = owner.getUnpausedNanos();
         excerpts = hello.hasWorker() ? new ExcerptFeed() : null;
+        if (link != null) {
+            link.startHeartbeats();
+        }
     }
 
     /** Asks the node for its policy, and then closes the link. */
@@ -200,11 +202,8 @@ final class NodeConnection implements NodeSession {
         }
     }
 
-    /** Sends a heartbeat if one is due, and closes the session of a node that has long been silent. */
-    void maintainSession(long unpausedNanos) {
-        if (scheduler.getNanos() - lastSendNanos > SESSIONS.heartbeatInterval().toNanos()) {
-            send(ControllerMessage.getDefaultInstance());
-        }
+    /** Closes the session of a node that has long been silent. */
+    void checkSilence(long unpausedNanos) {
         if (unpausedNanos - lastUnpausedNanos > SESSIONS.silenceTimeout().toNanos()) {
             close();
         }
@@ -252,7 +251,6 @@ final class NodeConnection implements NodeSession {
     public void send(ControllerMessage message) {
         if (link != null) {
             link.send(message);
-            lastSendNanos = scheduler.getNanos();
         }
     }
 

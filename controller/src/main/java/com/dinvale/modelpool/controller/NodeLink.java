@@ -31,7 +31,8 @@ final class NodeLink {
     private final Function<NodeLink, NodeConnection> connectionFactory;
     private @Nullable NodeConnection connection;
     private Scheduler.Timer idleTimer = () -> {};
-    private boolean closed;
+    private volatile boolean closed;
+    private volatile long lastSendNanos;
 
     private NodeLink(
             LinkThread thread, Link<ControllerMessage> link, Function<NodeLink, NodeConnection> connectionFactory) {
@@ -58,6 +59,9 @@ final class NodeLink {
             public void onMessage(NodeMessage message, ByteBuf payload) {
                 NodeLink target = opened;
                 if (target != null) {
+                    if (message.hasStandby()) {
+                        target.link.send(ControllerMessage.getDefaultInstance());
+                    }
                     thread.postMessage(message, () -> target.deliverMessage(message));
                 }
             }
@@ -86,9 +90,10 @@ final class NodeLink {
         if (closed) {
             return;
         }
-        if (connection == null && message.hasStandby()) {
-            send(ControllerMessage.getDefaultInstance());
-            startIdleTimer(SESSIONS.silenceTimeout());
+        if (message.hasStandby()) {
+            if (connection == null) {
+                startIdleTimer(SESSIONS.silenceTimeout());
+            }
             return;
         }
         if (connection == null) {
@@ -124,7 +129,20 @@ final class NodeLink {
     void send(ControllerMessage message) {
         if (!closed) {
             link.send(message);
+            lastSendNanos = thread.getMainLoop().getNanos();
         }
+    }
+
+    void startHeartbeats() {
+        thread.startHeartbeats(this);
+    }
+
+    /** Runs on the I/O loop. Returns false once the link is closed. */
+    boolean sendDueHeartbeat(long nowNanos) {
+        if (nowNanos - lastSendNanos > SESSIONS.heartbeatInterval().toNanos()) {
+            send(ControllerMessage.getDefaultInstance());
+        }
+        return !closed;
     }
 
     /** Sends a frame from {@link Link#encodeFrame}, without taking ownership. */

@@ -216,10 +216,11 @@ final class SessionRegistry {
         rollbackDetector.checkGateways();
         long unpausedNanos = getUnpausedNanos();
         for (NodeConnection session : sessions.values()) {
-            if (!outdatedWorkers.contains(session)) {
+            // A worker gets a missed excerpt with its first report.
+            if (session.getRole() == NodeRole.GATEWAY) {
                 session.sendPolicy(publisher);
             }
-            session.maintainSession(unpausedNanos);
+            session.checkSilence(unpausedNanos);
         }
     }
 

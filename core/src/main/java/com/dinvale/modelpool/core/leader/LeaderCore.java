@@ -243,7 +243,7 @@ public final class LeaderCore implements AutoCloseable {
 
     /** Tells the gateways which workers need {@code distributed} relayed. They must have the current directory. */
     private void publishAppliedRevision(long distributed) {
-        if (distributed > reportedRevision) {
+        if (distributed > reportedRevision && !registry.isEmpty()) {
             reportedRevision = distributed;
             sendToGateways(ControllerMessage.newBuilder()
                     .setAppliedRevision(AppliedRevision.newBuilder()

@@ -55,6 +55,10 @@ final class WorkerRegistry {
                 .build();
     }
 
+    boolean isEmpty() {
+        return addressesById.isEmpty();
+    }
+
     List<String> selectIds(Predicate<String> filter) {
         return addressesById.keySet().stream().filter(filter).toList();
     }

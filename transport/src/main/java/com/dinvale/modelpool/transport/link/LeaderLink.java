@@ -217,7 +217,7 @@ public final class LeaderLink implements AutoCloseable {
         private final Address address;
 
         /** A standby link may have died unnoticed, and a new one is quicker than TCP's retransmission backoff. */
-        private final boolean reused;
+        private boolean unconfirmed;
 
         private StandbyLinks.@Nullable Connection connection;
         private @Nullable Link<NodeMessage> link;
@@ -232,7 +232,7 @@ public final class LeaderLink implements AutoCloseable {
 
         Session(Address address) {
             this.address = address;
-            reused = standbyLinks.hasOpenLink(address);
+            unconfirmed = standbyLinks.hasOpenLink(address);
         }
 
         long getSilenceNanos() {
@@ -241,10 +241,12 @@ public final class LeaderLink implements AutoCloseable {
 
         void checkSilence() {
             if (link != null
-                    && getSilenceNanos() > (welcomed || reused ? SILENCE_TIMEOUT_NANOS : HELLO_TIMEOUT_NANOS)) {
+                    && getSilenceNanos() > (welcomed || unconfirmed ? SILENCE_TIMEOUT_NANOS : HELLO_TIMEOUT_NANOS)) {
                 endSession(null, "the controller is silent");
             } else if (!welcomed && getSilenceNanos() > timeoutNanos) {
                 scheduleNextDial(null, "the controller is silent");
+            } else if (link != null && unconfirmed && getSilenceNanos() > HEARTBEAT_NANOS) {
+                link.send(StandbyLinks.HEARTBEAT);
             }
         }
 
@@ -304,6 +306,7 @@ public final class LeaderLink implements AutoCloseable {
                 return;
             }
             heardNanos = clock.getNanos();
+            unconfirmed = false;
             switch (message.getBodyCase()) {
                 case WELCOME -> {
                     welcome = message.getWelcome();

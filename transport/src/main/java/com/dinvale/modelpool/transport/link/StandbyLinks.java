@@ -22,6 +22,10 @@ final class StandbyLinks implements AutoCloseable {
     /** The period of dials and heartbeats. It spreads a pool's handshakes, and a controller closes a link after three. */
     static final long PERIOD_NANOS = 10_000_000_000L;
 
+    /** A controller answers this at once, however busy its event loop is. */
+    static final NodeMessage HEARTBEAT =
+            NodeMessage.newBuilder().setStandby(Standby.getDefaultInstance()).build();
+
     private final Transport transport;
     private final Map<Address, Connection> idleByAddress = new HashMap<>();
     private List<Address> followers = List.of();
@@ -108,9 +112,7 @@ final class StandbyLinks implements AutoCloseable {
                 closeIdleLink();
             } else if (link != null) {
                 awaitingReply = true;
-                link.send(NodeMessage.newBuilder()
-                        .setStandby(Standby.getDefaultInstance())
-                        .build());
+                link.send(HEARTBEAT);
             }
         }
 
