@@ -60,7 +60,7 @@ public final class SyntheticNodes {
     private static final AtomicInteger CHANGE_COUNT = new AtomicInteger();
     private static final AtomicInteger FETCH_COUNT = new AtomicInteger();
 
-    /** Confined to the loop. */
+    /** Confined to the workers' loop. */
     private static final List<Worker> WORKERS = new ArrayList<>();
 
     private static volatile List<Traffic> traffic = List.of();
@@ -72,7 +72,9 @@ public final class SyntheticNodes {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         NodeLoop loop = new NodeLoop("nodes");
         Transport workerTransport = new Transport(loop, new Security(Path.of(arguments[0], "worker"), false));
-        Transport gatewayTransport = new Transport(loop, new Security(Path.of(arguments[0], "gateway"), false));
+        // A gateway whose reports waited for the workers would hide a surge.
+        NodeLoop gatewayLoop = new NodeLoop("gateways");
+        Transport gatewayTransport = new Transport(gatewayLoop, new Security(Path.of(arguments[0], "gateway"), false));
         List<Address> controllers =
                 Stream.of(arguments[1].split(",")).map(Address::parseAddress).toList();
         Thread.ofPlatform().daemon().start(() -> watchTraffic(Path.of(arguments[2])));
@@ -85,7 +87,7 @@ public final class SyntheticNodes {
         }
         for (int index = 0; index < Integer.parseInt(arguments[5]); index++) {
             String id = prefix + "-gateway-" + index;
-            loop.execute(() -> new Gateway(id, gatewayTransport, controllers));
+            gatewayLoop.execute(() -> new Gateway(id, loop, gatewayTransport, controllers));
         }
         while (true) {
             Thread.sleep(250 - System.currentTimeMillis() % 250);
@@ -280,10 +282,15 @@ public final class SyntheticNodes {
     private static final class Gateway implements LeaderLink.Listener {
         private final NodeHello hello;
         private final LeaderLink link;
+        private final NodeLoop loop;
+        private final NodeLoop workerLoop;
+        private long reportNanos = System.nanoTime();
         private PolicySnapshot policy = PolicySnapshot.NONE;
         private FenceProbe lastProbe = FenceProbe.getDefaultInstance();
 
-        Gateway(String id, Transport transport, List<Address> controllers) {
+        Gateway(String id, NodeLoop workerLoop, Transport transport, List<Address> controllers) {
+            this.workerLoop = workerLoop;
+            loop = transport.getLoop();
             hello = NodeHello.newBuilder()
                     .setNodeId(id)
                     .setIncarnation(ThreadLocalRandom.current().nextLong())
@@ -307,9 +314,11 @@ public final class SyntheticNodes {
         }
 
         private void reportDemand() {
-            DemandReport.Builder report = DemandReport.newBuilder().setIntervalNanos(REPORT_NANOS);
+            long intervalNanos = System.nanoTime() - reportNanos;
+            reportNanos += intervalNanos;
+            DemandReport.Builder report = DemandReport.newBuilder().setIntervalNanos(intervalNanos);
             for (Traffic entry : traffic) {
-                int count = drawPoisson(entry.rate() * REPORT_NANOS / 1e9);
+                int count = drawPoisson(entry.rate() * intervalNanos / 1e9);
                 if (count > 0) {
                     report.addModels(ModelDemand.newBuilder()
                             .setModel(entry.model())
@@ -351,9 +360,11 @@ public final class SyntheticNodes {
             } else if (message.getLease().hasProbe()) {
                 lastProbe = message.getLease().getProbe();
             } else if (message.getModelRoutings().getLinkedWorkersRequested()) {
-                DemandReport.Builder report = DemandReport.newBuilder();
-                WORKERS.forEach(worker -> report.addLinkedWorkers(worker.describeReplicas()));
-                link.send(NodeMessage.newBuilder().setDemandReport(report));
+                workerLoop.execute(() -> {
+                    DemandReport.Builder report = DemandReport.newBuilder();
+                    WORKERS.forEach(worker -> report.addLinkedWorkers(worker.describeReplicas()));
+                    loop.execute(() -> link.send(NodeMessage.newBuilder().setDemandReport(report)));
+                });
             }
         }
     }

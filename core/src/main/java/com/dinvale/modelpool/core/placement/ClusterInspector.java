@@ -178,11 +178,11 @@ public final class ClusterInspector {
                 replicas.merge(kind, 1, Integer::sum);
             }
         }
-        List<ModelView> models = state.getModels().stream()
+        List<ModelView> models = state.streamNotableModels()
                 .filter(model -> !model.isHeldCanary() && (model.isCritical() || needsAttention(model)))
                 .map(model -> describeModel(model, false))
                 .toList();
-        double neededSlots = state.getModels().stream()
+        double neededSlots = state.getActiveModels().stream()
                 .filter(model -> !model.isHeldCanary())
                 .mapToDouble(model ->
                         Math.max(model.getReserveSlots(), model.getSlots().getBusySlots()))

@@ -1,5 +1,8 @@
 package com.dinvale.modelpool.core.placement;
 
+import java.util.function.Predicate;
+import java.util.HashSet;
+import java.util.Set;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
@@ -51,9 +54,6 @@ public final class Planner {
     public static final long ROUND_NANOS = WORK.roundNanos();
     /** A model is planned in every round for this long after a change, and the pool is not settled. */
     private static final long SETTLE_NANOS = 2 * LIVENESS.propagationNanos();
-    /** Standby replicas, and each model that has not changed, are planned once in this many rounds. */
-    private static final long ROUNDS_PER_PASS = WORK.retryNanos() / ROUND_NANOS;
-
     private final PauseAwareClock livenessClock;
     private final ClusterState state;
     private final EventLog events;
@@ -62,18 +62,19 @@ public final class Planner {
     private final ModelTracker models;
     private final RolloutTracker rollouts;
     private final Reconciler reconciler;
+    private final PassTimer standbyTimer;
+    private final PassTimer prefetchTimer;
     private final long startNanos;
     private PrefetchPlan prefetchPlan = PrefetchPlan.EMPTY;
     private @Nullable PrefetchRules prefetchPass;
-    private long nextPrefetchNanos;
-    /** The time that the current pass has taken. */
-    private long prefetchPassNanos;
-
     private boolean discovering = true;
     private long lastDiscoveryNanos;
     private int expectedWorkerCount;
 
-    /** {@code output} sends an assignment to the worker with that id, after the policy that it relies on. {@code receiveLagNanos} is the time for which no message has been read. */
+    /**
+     * {@code output} sends an assignment to the worker with that id, after the policy that it relies on.
+     * {@code receiveLagNanos} is the time for which no message has been read.
+     */
     public Planner(
             Scheduler scheduler, LongSupplier receiveLagNanos, long term, BiConsumer<String, Assignment> output) {
         livenessClock = new PauseAwareClock(() -> scheduler.getNanos() - receiveLagNanos.getAsLong(), 2 * ROUND_NANOS);
@@ -85,7 +86,8 @@ public final class Planner {
         rollouts = new RolloutTracker(state, writer, events, term);
         reconciler = new Reconciler(state, writer::applyActions);
         startNanos = livenessClock.getNanos();
-        nextPrefetchNanos = scheduler.getNanos();
+        standbyTimer = new PassTimer(0, scheduler.getNanos());
+        prefetchTimer = new PassTimer(WORK.retryNanos(), scheduler.getNanos());
     }
 
     /** {@code workerCount} is the size of the worker directory at the start of the term. */
@@ -113,6 +115,8 @@ public final class Planner {
     public void applyPolicy(PolicySnapshot policy) {
         writer.applyPolicy(policy);
         rollouts.applyPolicy(policy);
+        standbyTimer.markChanged();
+        prefetchTimer.markChanged();
     }
 
     /** Returns the source of proposed records and of routings. */
@@ -176,15 +180,17 @@ public final class Planner {
         rollouts.checkGateways();
         List<ModelState> dueModels = selectDueModels();
         dueModels.forEach(rollouts::updateRollout);
-        reconciler.planRound(dueModels, !discovering, state.getRound().index() % ROUNDS_PER_PASS == 0);
+        boolean periodic = state.getRound().index() % WORK.getRoundsPerPass() == 0;
+        reconciler.planRound(dueModels, !discovering, periodic);
         planDemand(dueModels);
         dueModels.forEach(rollouts::updateRouting);
-        dueModels.stream()
-                .filter(model -> state.getNanos() - model.getChangedNanos() >= SETTLE_NANOS)
-                .forEach(models::deactivateIdleModel);
-        if (!discovering && state.getRound().index() % ROUNDS_PER_PASS == 0) {
+        Predicate<ModelState> unchanged = model -> state.getNanos() - model.getChangedNanos() >= SETTLE_NANOS;
+        dueModels.stream().filter(unchanged).forEach(models::deactivateIdleModel);
+        state.getDirtyModels().stream().filter(unchanged).toList().forEach(models::cleanSettledModel);
+        boolean background = !discovering && state.getRemainingLoadCount() > 0;
+        if (background && periodic && standbyTimer.isDue(state.getNanos())) {
             planStandby();
-        } else if (!discovering && state.getRemainingLoadCount() > 0 && state.getNanos() - nextPrefetchNanos >= 0) {
+        } else if (background && !periodic && prefetchTimer.isDue(state.getNanos())) {
             planPrefetches();
         }
         writer.finishRound();
@@ -209,18 +215,24 @@ public final class Planner {
     private List<ModelState> selectDueModels() {
         long nowNanos = state.getNanos();
         List<ModelState> due = new ArrayList<>();
-        for (ModelState model : state.getActiveModels()) {
+        Set<ModelState> periodic = new HashSet<>(state.takePeriodicModels());
+        for (ModelState model : state.getDirtyModels()) {
             models.updateDemand(model);
-            if ((state.getRound().index() + state.getSequence(model) - 1) % ROUNDS_PER_PASS == 0
+            if (periodic.contains(model)
                     || state.getRound().index() == 1
-                    || nowNanos - model.getChangedNanos() < SETTLE_NANOS
-                    || model.getRollout().isReplacing()
+                    || (hasTurn(model) && (nowNanos - model.getChangedNanos() < SETTLE_NANOS
+                    || model.getRollout().isReplacing()))
                     || model.getPendingCause(Purpose.RESERVE) == PendingCause.DEFERRED
                     || DemandRules.canGrow(model, nowNanos)) {
                 due.add(model);
             }
         }
         return due;
+    }
+
+    /** Some of thousands of replicas change in every round, and planning their model visits them all. */
+    private boolean hasTurn(ModelState model) {
+        return state.getRound().isTurnOf(state.getReplicas(model).size());
     }
 
     private void applyRules(List<Rule> rules, ModelState model) {
@@ -250,21 +262,21 @@ public final class Planner {
         if (prefetchPass == null) {
             prefetchPass = new PrefetchRules(state);
         }
-        writer.applyActions(prefetchPass.planNextGoals());
-        prefetchPassNanos += state.getNanos() - beginNanos;
+        List<Action> actions = prefetchPass.planNextGoals();
+        writer.applyActions(actions);
         PrefetchPlan finished = prefetchPass.findPlan();
+        prefetchTimer.recordPart(beginNanos, state.getNanos(), !actions.isEmpty(), finished != null);
         if (finished != null) {
             prefetchPlan = finished;
             prefetchPass = null;
-            nextPrefetchNanos =
-                    beginNanos + Math.max(WORK.retryNanos(), WORK.prefetchPauseFactor() * prefetchPassNanos);
-            prefetchPassNanos = 0;
         }
     }
 
     private void planStandby() {
+        long beginNanos = state.getNanos();
+        boolean acted = false;
         List<ModelState> candidates = new ArrayList<>(state.getActiveModels());
-        candidates.addAll(state.takeInactiveModels(WORK.inactiveModelsPerPass()));
+        candidates.addAll(state.takeInactiveModels());
         candidates.sort(Comparator.comparingInt(state::getSequence));
         for (StandbyRules.Group group : StandbyRules.listGroups(state, candidates)) {
             // The models of a group have one size, so a few without capacity show that the rest have none either.
@@ -273,9 +285,11 @@ public final class Planner {
                 List<Action> actions =
                         StandbyRules.loadStandby(state, group.models().get(index), group.loadLimit());
                 missCount += actions.isEmpty() ? 1 : 0;
+                acted |= !actions.isEmpty();
                 writer.applyActions(actions);
             }
         }
+        standbyTimer.recordPart(beginNanos, state.getNanos(), acted, true);
     }
 
     /** Returns whether no load or eviction is planned or under way, and the gateways have a link to every worker. */
@@ -286,7 +300,7 @@ public final class Planner {
                 && reconciler.isIdle()
                 && state.getNanos() - state.getChangedNanos() >= SETTLE_NANOS
                 && state.getOccupancies().stream().allMatch(Planner::isSettled)
-                && state.getActiveModels().stream().noneMatch(Planner::hasPlannedLoad);
+                && state.getDirtyModels().stream().noneMatch(Planner::hasPlannedLoad);
     }
 
     private static boolean isSettled(Occupancy occupancy) {

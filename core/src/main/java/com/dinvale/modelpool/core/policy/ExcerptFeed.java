@@ -53,7 +53,8 @@ public final class ExcerptFeed {
             if (prefetchedModels.size() == MAX_PREFETCH_COUNT) {
                 prefetchedModels.remove();
             }
-            prefetchedModels.add(policy.listApprovingModels(artifact.getDigest()));
+            // One approval suffices, and thousands of models may share a digest.
+ prefetchedModels.add(policy.listApprovingModels(artifact.getDigest()).stream().limit(1).toList());
             modelNames.addAll(prefetchedModels.getLast());
         }
         assignment.getReplicasList().forEach(replica -> modelNames.add(replica.getModel()));

@@ -238,8 +238,9 @@ class ColdStartTest {
         pool.advanceSeconds(30);
 
         assertThat(busyClient.computeSuccessRatio()).isGreaterThan(0.9);
+        // Ten seeds give 162 to 167 of 184 loads; searches for models whose requests were all refused would leave 159.
         assertThat(pool.listEvents())
                 .filteredOn(event -> event.kind() == PlacementEvent.Kind.READY)
-                .hasSizeGreaterThan((int) (0.9 * pool.loadCount));
+                .hasSizeGreaterThan((int) (0.875 * pool.loadCount));
     }
 }

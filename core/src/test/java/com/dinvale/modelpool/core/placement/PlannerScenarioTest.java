@@ -182,18 +182,18 @@ class PlannerScenarioTest {
 
     @Test
     void largeReserveIsPlacedOverSeveralRoundsBeforeAnyOther() {
-        LedgerPool ledger = new LedgerPool(1, 5, 10);
+        LedgerPool ledger = new LedgerPool(1, 7, 10);
         ledger.applyModels();
 
         List<PlacementEvent> loads = ledger.pool.listEvents().stream()
                 .filter(event -> event.kind() == PlacementEvent.Kind.LOAD)
                 .toList();
-        assertThat(loads.subList(0, 800)).allMatch(event -> event.model().equals(RECEIPT));
+        assertThat(loads.subList(0, 1120)).allMatch(event -> event.model().equals(RECEIPT));
         assertThat(loads.stream()
                         .collect(Collectors.groupingBy(PlacementEvent::nanos, Collectors.counting()))
                         .values())
-                .allMatch(count -> count <= 500);
-        assertThat(ledger.pool.listPinned(RECEIPT)).hasSize(800).allMatch(replica -> replica.getExclusiveSlots() == 1);
+                .allMatch(count -> count <= 1000);
+        assertThat(ledger.pool.listPinned(RECEIPT)).hasSize(1120).allMatch(replica -> replica.getExclusiveSlots() == 1);
     }
 
     @ParameterizedTest

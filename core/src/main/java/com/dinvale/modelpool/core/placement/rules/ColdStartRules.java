@@ -64,7 +64,7 @@ public final class ColdStartRules {
     /** Returns the models whose requests the gateways should refuse. */
     public static BlockedModels listBlockedModels(ClusterState state) {
         BlockedModels.Builder blocked = BlockedModels.newBuilder();
-        for (ModelState model : state.getActiveModels()) {
+        for (ModelState model : state.getDirtyModels()) {
             BlockedModel.Cause cause = findCause(state, model);
             if (cause != null) {
                 blocked.addModelsBuilder().setModel(model.getName()).setCause(cause);

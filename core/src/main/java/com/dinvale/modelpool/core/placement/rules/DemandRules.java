@@ -63,7 +63,7 @@ public final class DemandRules {
                 : model.getPendingCause(Purpose.DEMAND) == PendingCause.DEFERRED
                         ? (double) model.getPendingNanos(Purpose.DEMAND, nowNanos)
                         : 0;
-        return state.getActiveModels().stream()
+        return state.getDirtyModels().stream()
                 .filter(model -> canGrow(model, nowNanos))
                 .sorted(Comparator.comparingInt(ModelState::getPriorityRank)
                         .thenComparingDouble(unservedRate)

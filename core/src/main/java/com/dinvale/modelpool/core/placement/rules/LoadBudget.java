@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.core.placement.rules;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Iterator;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 
 import com.dinvale.modelpool.api.proto.ReplicaClass;
@@ -40,28 +42,48 @@ public final class LoadBudget {
     /** The machines that start no prefetch; empty for the other ranks. */
     private final Set<String> loadingMachineIds = new HashSet<>();
 
-    private int fullMachineCount;
+    /** The machines that {@link #isExhausted} has not found full. */
+    private final Iterator<String> uncheckedMachineIds;
 
+    private @Nullable String checkedMachineId;
+
+    /** The loads that run on a machine are counted when it is first considered, which must precede any action for it. */
     public LoadBudget(ClusterState state, Rank rank) {
         this.state = state;
         this.rank = rank;
+        uncheckedMachineIds = state.getRound().workerCountsByMachine().keySet().iterator();
+        checkedMachineId = uncheckedMachineIds.hasNext() ? uncheckedMachineIds.next() : null;
+    }
+
+    /** Returns the units that the machine uses. A unit is the CPU time of one prefetch. */
+    private int getUnits(String machineId) {
+        return countsByMachine.computeIfAbsent(machineId, _ -> {
+            int count = 0;
+            for (Occupancy occupancy : state.getMachineOccupancies(machineId)) {
+                count += occupancy.getWorker().isSchedulable() ? countUnits(occupancy) : 0;
+            }
+            return count;
+        });
+    }
+
+    private int countUnits(Occupancy occupancy) {
         long nowNanos = state.getNanos();
-        for (Replica replica : state.getStartingReplicas()) {
+        WorkerState worker = occupancy.getWorker();
+        int count = rank == Rank.PREFETCH && state.getArtifacts().findPrefetch(worker, nowNanos) != null ? 1 : 0;
+        for (Replica replica : occupancy.getReplicas()) {
             if (Rank.of(replica.getModel(), replica.getReplicaClass()).compareTo(rank) >= 0
-                    && replica.getWorker().isSchedulable()
-                    && nowNanos - replica.getCreatedNanos() < LOADS.startTimeoutNanos()) {
-                addUnits(replica.getWorker(), LOADS.prefetchesPerStart());
+                    && nowNanos - replica.getCreatedNanos() < LOADS.startTimeoutNanos()
+                    && state.getStartingReplicas().contains(replica)) {
+                count += LOADS.prefetchesPerStart();
             }
-        }
-        for (Occupancy occupancy : rank == Rank.PREFETCH ? state.getOccupancies() : List.<Occupancy>of()) {
-            WorkerState worker = occupancy.getWorker();
-            if (worker.isSchedulable() && state.getArtifacts().findPrefetch(worker, nowNanos) != null) {
-                chargeLoad(worker);
-            }
-            if (worker.isSchedulable() && occupancy.hasReplica(replica -> isUrgentLoad(replica, nowNanos))) {
+            if (rank == Rank.PREFETCH && isUrgentLoad(replica, nowNanos)) {
                 loadingMachineIds.add(worker.getMachineId());
             }
         }
+        if (count > 0) {
+            chargedWorkers.add(worker);
+        }
+        return count;
     }
 
     private static boolean isUrgentLoad(Replica replica, long nowNanos) {
@@ -72,9 +94,21 @@ public final class LoadBudget {
 
     /** Returns whether no worker may load. */
     boolean isExhausted() {
-        return fullMachineCount > 0
-                && fullMachineCount >= state.getRound().workerCountsByMachine().size()
-                && (!takesSpares() || state.getRound().spareCount() == 0);
+        if (checkedMachineId == null || (takesSpares() && state.getRound().spareCount() > 0)) {
+            return false;
+        }
+        while (isFull(checkedMachineId)) {
+            if (!uncheckedMachineIds.hasNext()) {
+                return true;
+            }
+            checkedMachineId = uncheckedMachineIds.next();
+        }
+        return false;
+    }
+
+    private boolean isFull(String machineId) {
+        Iterator<Occupancy> members = state.getMachineOccupancies(machineId).iterator();
+        return !members.hasNext() || getUnits(machineId) >= getLimit(members.next().getWorker());
     }
 
     private boolean takesSpares() {
@@ -84,7 +118,7 @@ public final class LoadBudget {
     /** Standby replicas and prefetches also wait until the worker's link is free of other loads, and it has CPU time to spare. */
     public boolean allowsLoad(Occupancy occupancy) {
         WorkerState worker = occupancy.getWorker();
-        return (countsByMachine.getOrDefault(worker.getMachineId(), 0) < getLimit(worker)
+        return (getUnits(worker.getMachineId()) < getLimit(worker)
                         || (takesSpares() && worker.hasSpareProcess()))
                 && !loadingMachineIds.contains(worker.getMachineId())
                 && (takesSpares()
@@ -94,21 +128,17 @@ public final class LoadBudget {
     }
 
     int getChargedWorkerCount() {
+        state.getRound().workerCountsByMachine().keySet().forEach(this::getUnits);
         return chargedWorkers.size();
     }
 
     /** Must precede the action of the load, which takes the worker's spare process. */
     public void chargeLoad(WorkerState worker) {
         if (!takesSpares() || !worker.hasSpareProcess()) {
-            addUnits(worker, rank == Rank.PREFETCH ? 1 : LOADS.prefetchesPerStart());
+            int unitCount = rank == Rank.PREFETCH ? 1 : LOADS.prefetchesPerStart();
+            countsByMachine.put(worker.getMachineId(), getUnits(worker.getMachineId()) + unitCount);
+            chargedWorkers.add(worker);
         }
-    }
-
-    /** A unit is the CPU time of one prefetch. */
-    private void addUnits(WorkerState worker, int unitCount) {
-        chargedWorkers.add(worker);
-        int count = countsByMachine.merge(worker.getMachineId(), unitCount, Integer::sum);
-        fullMachineCount += count >= getLimit(worker) && count - unitCount < getLimit(worker) ? 1 : 0;
     }
 
     private static int getLimit(WorkerState worker) {

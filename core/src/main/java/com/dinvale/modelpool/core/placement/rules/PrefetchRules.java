@@ -48,7 +48,7 @@ public final class PrefetchRules {
 
     private final ClusterState state;
     private final ArtifactState artifacts;
-    private final Queue<Goal> goals = new ArrayDeque<>();
+    private final List<ModelState> models;
     /** The cache's bytes that replicas and the goals so far leave, for each schedulable worker. */
     private final Map<WorkerState, Long> freeBytesByWorker = new LinkedHashMap<>();
     /** The workers whose copy of a digest, present or planned, {@link #freeBytesByWorker} accounts for. */
@@ -60,6 +60,9 @@ public final class PrefetchRules {
     /** No cache has free space for an artifact of this size. */
     private long minOversizedBytes = Long.MAX_VALUE;
 
+    /** Counts through the models once for each kind of goal. */
+    private int goalIndex;
+
     private int visitCount;
     private int scanCount;
     private int pendingCopies;
@@ -68,9 +71,7 @@ public final class PrefetchRules {
     public PrefetchRules(ClusterState state) {
         this.state = state;
         artifacts = state.getArtifacts();
-        for (GoalKind kind : GoalKind.values()) {
-            state.getModels().forEach(model -> goals.add(new Goal(model, kind)));
-        }
+        models = new ArrayList<>(state.getModels());
         budget = new LoadBudget(state, LoadBudget.Rank.PREFETCH);
         state.getOccupancies().forEach(this::addWorker);
     }
@@ -80,8 +81,9 @@ public final class PrefetchRules {
         actions.clear();
         budget = new LoadBudget(state, LoadBudget.Rank.PREFETCH);
         visitCount = 0;
-        while (visitCount < WORK.prefetchVisitsPerRound() && !goals.isEmpty()) {
-            Goal goal = goals.remove();
+        while (visitCount < WORK.prefetchVisitsPerRound() && hasGoals()) {
+            Goal goal = new Goal(models.get(goalIndex % models.size()), GoalKind.values()[goalIndex / models.size()]);
+            goalIndex++;
             if (goal.kind() == GoalKind.BACKUP) {
                 goal.model().getPolicy().getApprovedList().forEach(artifact -> planBackup(goal.model(), artifact));
             } else {
@@ -91,9 +93,13 @@ public final class PrefetchRules {
         return List.copyOf(actions);
     }
 
+    private boolean hasGoals() {
+        return goalIndex < GoalKind.values().length * models.size();
+    }
+
     /** Returns null until the pass has ended. */
     public @Nullable PrefetchPlan findPlan() {
-        return !goals.isEmpty()
+        return hasGoals()
                 ? null
                 : new PrefetchPlan(
                         readinessByModel, pendingCopies, pendingBytes, Math.max(1, budget.getChargedWorkerCount()));

@@ -76,7 +76,10 @@ final class WorkerSearch {
         if (remainingLoadCount > 0 && isBudgetSpent()) {
             deferred = true;
         } else if (remainingLoadCount > 0) {
-            WorkerSampler.sampleWorkers(state, model, request.version(), WORK.sampleSize(), this::addLoadCandidate);
+            // The sample has two workers for each load that a surge may need in this round.
+            double missingSlots = model.getSlots().getRequiredSlots() - suppliedSlots;
+            int sampleSize = Math.max(WORK.sampleSize(), 2 * (int) Math.min(remainingRoundCount, missingSlots));
+            WorkerSampler.sampleWorkers(state, model, request.version(), sampleSize, this::addLoadCandidate);
         }
     }
 

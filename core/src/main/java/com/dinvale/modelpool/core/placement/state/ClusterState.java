@@ -1,5 +1,8 @@
 package com.dinvale.modelpool.core.placement.state;
 
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import java.util.stream.Stream;
+import java.util.HashSet;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
@@ -26,6 +29,7 @@ public final class ClusterState {
     private final LateWorkers lateWorkers = new LateWorkers();
     private final Map<String, Occupancy> occupanciesById = new HashMap<>();
     private final List<Occupancy> occupancies = new ArrayList<>();
+    private final Map<String, Set<Occupancy>> occupanciesByMachine = new HashMap<>();
     private final Map<String, ModelState> modelsByName = new HashMap<>();
     private final Map<String, ModelState> canariesByName = new HashMap<>();
     private final OrderedModels models = new OrderedModels();
@@ -66,6 +70,11 @@ public final class ClusterState {
         return Collections.unmodifiableList(occupancies);
     }
 
+    /** {@code machineId} is as {@link WorkerState#getMachineId}. */
+    public Set<Occupancy> getMachineOccupancies(String machineId) {
+        return Collections.unmodifiableSet(occupanciesByMachine.getOrDefault(machineId, Set.of()));
+    }
+
     public @Nullable Occupancy findOccupancy(String workerId) {
         return occupanciesById.get(workerId);
     }
@@ -89,9 +98,24 @@ public final class ClusterState {
         return models.getActive();
     }
 
-    /** Returns up to {@code count} of the other models. Successive calls return each of them in turn. */
-    public List<ModelState> takeInactiveModels(int count) {
-        return models.takeInactive(count);
+    /** Returns those of {@link #getActiveModels} that have new demand, have changed lately, or wait for something. */
+    public Collection<ModelState> getDirtyModels() {
+        return models.getDirty();
+    }
+
+    /** Returns the active models, and the others that are critical or had a canary or a failure when they became idle. */
+    public Stream<ModelState> streamNotableModels() {
+        return models.streamActiveAndNotable();
+    }
+
+    /** Returns the active models that this round plans although they have not changed, and makes them dirty. */
+    public List<ModelState> takePeriodicModels() {
+        return models.takeActive(round.index());
+    }
+
+    /** Returns some of the models that are not active. Successive calls return each of them in turn. */
+    public List<ModelState> takeInactiveModels() {
+        return models.takeInactive();
     }
 
     /** Returns a number that stays the same for the model, and differs by 1 between models that were added in turn. */
@@ -101,11 +125,21 @@ public final class ClusterState {
 
     /** The model is active again after its next change or demand. */
     void deactivateModel(ModelState model) {
-        models.deactivateModel(model);
+        models.deactivateModel(
+                model,
+                model.isCritical()
+                        || model.getRollout().getPhase() == Rollout.Phase.HALTED
+                        || model.isFailingToLoad(getNanos())
+                        || canariesByName.containsKey(model.getName()));
     }
 
-    void activateModel(ModelState model) {
-        models.activateModel(model);
+    /** Has the next round visit the model. */
+    void markDirty(ModelState model) {
+        models.markDirty(model);
+    }
+
+    void markClean(ModelState model) {
+        models.markClean(model);
     }
 
     public @Nullable ModelState findModel(String name) {
@@ -136,7 +170,11 @@ public final class ClusterState {
     }
 
     public int countReplicas(ModelState model, Predicate<Replica> filter) {
-        return selectReplicas(model, filter).size();
+        int count = 0;
+        for (Replica replica : replicasByModel.getOrDefault(model, List.of())) {
+            count += filter.test(replica) ? 1 : 0;
+        }
+        return count;
     }
 
     /** Returns whether the pinned replicas that pass {@code filter} satisfy the model's reserve. */
@@ -256,7 +294,23 @@ public final class ClusterState {
         occupancies.add(occupancy);
     }
 
+    /** A new process of the worker may run on another machine. */
+    void openSession(WorkerState worker, WorkerSpec spec, long livenessNanos) {
+        removeFromMachine(worker);
+        worker.openSession(spec, livenessNanos);
+        occupanciesByMachine
+                .computeIfAbsent(worker.getMachineId(), _ -> new LinkedHashSet<>())
+                .add(getOccupancy(worker));
+    }
+
+    private void removeFromMachine(WorkerState worker) {
+        occupanciesByMachine.computeIfPresent(
+                worker.getMachineId(),
+                (_, members) -> members.remove(getOccupancy(worker)) && members.isEmpty() ? null : members);
+    }
+
     void removeWorker(WorkerState worker) {
+        removeFromMachine(worker);
         occupancies.remove(occupanciesById.remove(worker.getId()));
         for (int index = worker.getIndex(); index < occupancies.size(); index++) {
             occupancies.get(index).getWorker().setIndex(index);
@@ -332,6 +386,6 @@ public final class ClusterState {
     /** Has {@code model} planned in each of the next rounds. */
     void markChanged(ModelState model) {
         model.markChanged(getNanos());
-        models.activateModel(model);
+        models.markDirty(model);
     }
 }

@@ -12,7 +12,8 @@ final class DecayingRate {
 
     void addCount(double count, long nowNanos) {
         if (count > 0) {
-            raiseRate(getRate(nowNanos) + count / timeConstantSeconds, nowNanos);
+            rate = getRate(nowNanos) + count / timeConstantSeconds;
+            updatedNanos = nowNanos;
         }
     }
 

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.core.placement.state;
 
+import java.util.SequencedMap;
+import java.util.Iterator;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
@@ -35,16 +37,19 @@ public final class DemandEstimator {
     /** The requests per second of a model that is not idle, at least. */
     static final double MIN_RATE = (double) SECOND / DEMAND.idleNanos();
 
-    private final Map<String, GatewayWindow> windowsByGateway = new LinkedHashMap<>();
+    /** In the order of their last reports, so that finding the expired ones takes no scan. */
+    private final SequencedMap<String, GatewayWindow> windowsByGateway = new LinkedHashMap<>();
+
     private final Map<Rate, DecayingRate> rates = new EnumMap<>(Rate.class);
     /** As {@link Rate#OFFERED}, but raised at once by a surge. */
     private final DecayingRate estimate = new DecayingRate(DEMAND.meanSeconds());
 
     private final DecayingRate popularity = new DecayingRate(DEMAND.popularitySeconds());
-    private final Map<String, Long> requestNanosByGateway = new HashMap<>();
+    /** In the order of their last requests. */
+    private final SequencedMap<String, Requester> requestersByGateway = new LinkedHashMap<>();
 
-    /** The seconds per second that each gateway's reports have covered; above 1 only if they arrive late and together. */
-    private final Map<String, DecayingRate> coverageByGateway = new HashMap<>();
+    /** The sum of the sustained rates of {@link #windowsByGateway}. */
+    private double recentRate;
 
     private boolean requested;
     private long lastRequestNanos;
@@ -73,28 +78,48 @@ public final class DemandEstimator {
 
     /** Returns whether the model is not idle at that gateway. */
     public boolean isRequestedAt(String gatewayId, long nowNanos) {
-        Long nanos = requestNanosByGateway.get(gatewayId);
-        return nanos != null && nowNanos - nanos < DEMAND.idleNanos();
+        Requester requester = requestersByGateway.get(gatewayId);
+        return requester != null && nowNanos - requester.requestNanos < DEMAND.idleNanos();
     }
 
     void recordDemand(String gatewayId, ModelDemand demand, long intervalNanos, long nowNanos) {
-        windowsByGateway
-                .computeIfAbsent(gatewayId, _ -> new GatewayWindow())
-                .addReport(demand.getOfferedCount(), intervalNanos, nowNanos);
-        estimate.addCount(demand.getOfferedCount() * takeWeight(gatewayId, intervalNanos, nowNanos), nowNanos);
+        GatewayWindow window = windowsByGateway.get(gatewayId);
+        recentRate -= window == null ? 0 : window.sustainedRate;
+        if (window == null || window.hasExpired(nowNanos)) {
+            window = new GatewayWindow();
+        }
+        windowsByGateway.putLast(gatewayId, window);
+        window.addReport(demand.getOfferedCount(), intervalNanos, nowNanos);
+        recentRate += window.sustainedRate;
+        Requester requester = Objects.requireNonNullElseGet(requestersByGateway.get(gatewayId), Requester::new);
+        estimate.addCount(demand.getOfferedCount() * takeWeight(requester.coverage, intervalNanos, nowNanos), nowNanos);
         popularity.addCount(demand.getOfferedCount(), nowNanos);
         rates.forEach((rate, value) -> value.addCount(rate.getCount(demand), nowNanos));
         if (demand.getOfferedCount() > 0 || demand.getWaitingCount() > 0) {
             requested = true;
-            requestNanosByGateway.put(gatewayId, nowNanos);
+            requester.requestNanos = nowNanos;
+            requestersByGateway.putLast(gatewayId, requester);
             lastRequestNanos = nowNanos;
         }
     }
 
+    private void removeExpiredGateways(long nowNanos) {
+        for (Iterator<GatewayWindow> windows = windowsByGateway.values().iterator(); windows.hasNext(); ) {
+            GatewayWindow oldest = windows.next();
+            if (!oldest.hasExpired(nowNanos)) {
+                break;
+            }
+            windows.remove();
+            recentRate = windowsByGateway.isEmpty() ? 0 : recentRate - oldest.sustainedRate;
+        }
+        Iterator<Requester> requesters = requestersByGateway.values().iterator();
+        while (requesters.hasNext() && nowNanos - requesters.next().requestNanos >= DEMAND.idleNanos()) {
+            requesters.remove();
+        }
+    }
+
     /** Returns the share of a report that counts toward the mean. A backlog of reports describes the past, and no surge. */
-    private double takeWeight(String gatewayId, long intervalNanos, long nowNanos) {
-        DecayingRate coverage =
-                coverageByGateway.computeIfAbsent(gatewayId, _ -> new DecayingRate(DEMAND.meanSeconds()));
+    private static double takeWeight(DecayingRate coverage, long intervalNanos, long nowNanos) {
         double seconds = (double) Math.max(1, intervalNanos) / SECOND;
         double uncoveredSeconds =
                 (1 - coverage.getRate(nowNanos)) * DEMAND.meanSeconds() + (double) DEMAND.windowNanos() / SECOND;
@@ -105,24 +130,26 @@ public final class DemandEstimator {
 
     /** Returns the mean of the last seconds, or the rate of the last two windows if that is significantly higher. */
     double estimateRate(long nowNanos) {
+        removeExpiredGateways(nowNanos);
         if (isIdle(nowNanos)) {
             return 0;
         }
-        windowsByGateway.values().removeIf(window -> nowNanos - window.lastReportNanos > DEMAND.windowExpiryNanos());
-        requestNanosByGateway.values().removeIf(nanos -> nowNanos - nanos >= DEMAND.idleNanos());
-        coverageByGateway.keySet().retainAll(requestNanosByGateway.keySet());
-        double recent = 0;
-        for (GatewayWindow window : windowsByGateway.values()) {
-            recent += window.sustainedRate;
-        }
         double mean = estimate.getRate(nowNanos);
         double windowsPerSecond = (double) SECOND / DEMAND.windowNanos();
-        if (recent - mean
+        if (recentRate - mean
                 > DEMAND.surgeDeviations() * Math.sqrt(Math.max(mean, windowsPerSecond) * windowsPerSecond / 2)) {
-            estimate.raiseRate(recent, nowNanos);
-            return recent;
+            estimate.raiseRate(recentRate, nowNanos);
+            return recentRate;
         }
         return Math.max(mean, MIN_RATE);
+    }
+
+    /** A gateway at which the model is not idle. */
+    private static final class Requester {
+        /** The seconds per second that its reports have covered; above 1 only if they arrive late and together. */
+        private final DecayingRate coverage = new DecayingRate(DEMAND.meanSeconds());
+
+        private long requestNanos;
     }
 
     /**
@@ -136,6 +163,10 @@ public final class DemandEstimator {
         private long count;
         private long spanNanos;
         private boolean started;
+
+        boolean hasExpired(long nowNanos) {
+            return nowNanos - lastReportNanos > DEMAND.windowExpiryNanos();
+        }
 
         void addReport(int offeredCount, long intervalNanos, long nowNanos) {
             // Reports that did not list the model are part of the window too.

@@ -35,6 +35,7 @@ public final class ModelState {
     private final Backoffs<ReplicaVersion> backoffs = new Backoffs<>();
     private final Map<Purpose, Outcome> outcomes = new EnumMap<>(Purpose.class);
     private ModelPolicy policy;
+    private Map<String, String> workerSelector;
     private Rollout rollout;
     private long loadNanos;
     private long peakMemoryBytes;
@@ -44,6 +45,7 @@ public final class ModelState {
     /** {@code parent} is the model whose held canary this is, if it is one. */
     ModelState(ModelPolicy policy, RolloutRecord record, @Nullable ModelState parent, long nowNanos) {
         this.policy = policy;
+        workerSelector = Map.copyOf(policy.getWorkerSelectorMap());
         heldCanary = parent != null;
         demand = parent == null ? new DemandEstimator() : parent.demand;
         zoneDemand = parent == null ? new ZoneDemand() : parent.zoneDemand;
@@ -60,6 +62,11 @@ public final class ModelState {
 
     public ModelPolicy getPolicy() {
         return policy;
+    }
+
+    /** Returns a copy of that of the policy, whose accessor allocates. */
+    Map<String, String> getWorkerSelector() {
+        return workerSelector;
     }
 
     public DemandEstimator getDemand() {
@@ -213,6 +220,10 @@ public final class ModelState {
         return outcome == null ? PendingCause.NONE : outcome.cause();
     }
 
+    boolean hasPendingCause() {
+        return !outcomes.isEmpty();
+    }
+
     /** Returns for how long searches have been ending with the current cause. */
     public long getPendingNanos(Purpose purpose, long nowNanos) {
         Outcome outcome = outcomes.get(purpose);
@@ -271,6 +282,7 @@ public final class ModelState {
 
     void setPolicy(ModelPolicy next, RolloutRecord record) {
         policy = next;
+        workerSelector = Map.copyOf(policy.getWorkerSelectorMap());
         history.retainVersions(version -> findArtifact(version.getDigest()) != null);
         boolean wasComplete = rollout.getPhase() == Rollout.Phase.COMPLETE;
         boolean stableReplaced = !history.getRecord().getStable().equals(record.getStable());

@@ -27,10 +27,11 @@ public final class ModelTracker {
         model.getDemand().recordDemand(gatewayId, demand, intervalNanos, nowNanos);
         model.getZoneDemand().recordRequests(state.getGatewayZone(gatewayId), demand.getOfferedCount(), nowNanos);
         model.getSlots().recordDemand(demand, nowNanos);
-        state.activateModel(model);
+        state.markDirty(model);
         ModelState canary = state.findHeldCanary(demand.getModel());
         if (canary != null) {
             canary.getSlots().recordDemand(demand, nowNanos);
+            state.markDirty(canary);
         }
         for (DigestOutcomes outcomes : demand.getDigestsList()) {
             model.recordOutcomes(outcomes, canary, nowNanos);
@@ -64,6 +65,22 @@ public final class ModelTracker {
                         model.isCritical() ? model.getReserveSlots() : 0,
                         state.getReplicas(model).size(),
                         nowNanos);
+    }
+
+    /** Spares the next rounds a visit of the model, unless it lacks slots, waits for loads or may have to be blocked. */
+    public void cleanSettledModel(ModelState model) {
+        List<Replica> replicas = state.getReplicas(model);
+        boolean ready = replicas.isEmpty();
+        for (int index = 0; !ready && index < replicas.size(); index++) {
+            ready = replicas.get(index).isReady() && replicas.get(index).isInService();
+        }
+        if (ready
+                && !model.hasPendingCause()
+                && !model.getSlots().isBelowTarget()
+                && !model.getRollout().isReplacing()
+                && !model.isFailingToLoad(state.getNanos())) {
+            state.markClean(model);
+        }
     }
 
     /** Takes the model out of planning if it is idle. It must have been planned since its last change. */

@@ -1,5 +1,8 @@
 package com.dinvale.modelpool.core.placement.state;
 
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The models in the order of their reserves, and the subsets that planning visits. Each change costs the logarithm of the
- * number of models, and a model that is not active costs a round nothing.
+ * number of models. A round visits only the dirty ones, which are active; a pass makes the other active ones dirty in turn.
  */
 final class OrderedModels {
     /** In the order of planning. */
@@ -37,7 +40,19 @@ final class OrderedModels {
     private final NavigableMap<Key, ModelState> all = new TreeMap<>(ORDER);
     private final NavigableMap<Key, ModelState> reserved = new TreeMap<>(ORDER);
     private final NavigableMap<Key, ModelState> active = new TreeMap<>(ORDER);
+    private final NavigableMap<Key, ModelState> dirty = new TreeMap<>(ORDER);
+    private final Set<ModelState> dirtyModels = new HashSet<>();
+
+    /** The active models, by the round of a pass in which they are planned. */
+    private final List<SequencedSet<ModelState>> activeByRound = Stream.<SequencedSet<ModelState>>generate(LinkedHashSet::new)
+            .limit(WORK.getRoundsPerPass())
+            .toList();
+
     private final SequencedSet<ModelState> inactive = new LinkedHashSet<>();
+
+    /** The inactive models that operators see in the summary. */
+    private final Set<ModelState> notable = new LinkedHashSet<>();
+
     private @Nullable ModelState largest;
     private int lastSequence;
 
@@ -53,6 +68,14 @@ final class OrderedModels {
         return Collections.unmodifiableCollection(active.values());
     }
 
+    Collection<ModelState> getDirty() {
+        return Collections.unmodifiableCollection(dirty.values());
+    }
+
+    Stream<ModelState> streamActiveAndNotable() {
+        return Stream.concat(active.values().stream(), notable.stream());
+    }
+
     @Nullable
     ModelState findLargest() {
         return largest;
@@ -62,7 +85,7 @@ final class OrderedModels {
         return Objects.requireNonNull(keys.get(model)).sequence();
     }
 
-    /** Adds the model, or sorts it again after a change of its policy, and makes it active. */
+    /** Adds the model, or sorts it again after a change of its policy, and makes it dirty. */
     void putModel(ModelState model) {
         int sequence = keys.containsKey(model) ? getSequence(model) : ++lastSequence;
         removeModel(model);
@@ -70,7 +93,8 @@ final class OrderedModels {
         Key key = new Key(group, model.getMemoryBytes(), sequence);
         keys.put(model, key);
         all.put(key, model);
-        active.put(key, model);
+        inactive.add(model);
+        markDirty(model);
         if (model.getReserveReplicas() > 0) {
             reserved.put(key, model);
         }
@@ -78,10 +102,13 @@ final class OrderedModels {
     }
 
     void removeModel(ModelState model) {
-        Key key = keys.remove(model);
-        if (key != null) {
-            Stream.of(all, reserved, active).forEach(models -> models.remove(key));
+        if (keys.containsKey(model)) {
+            deactivateModel(model, false);
             inactive.remove(model);
+            notable.remove(model);
+            Key key = keys.remove(model);
+            all.remove(key);
+            reserved.remove(key);
             updateLargest();
         }
     }
@@ -95,21 +122,57 @@ final class OrderedModels {
                 .orElse(null);
     }
 
-    void activateModel(ModelState model) {
+    /** Also makes the model active. */
+    void markDirty(ModelState model) {
+        Key key = dirtyModels.contains(model) ? null : keys.get(model);
+        if (key == null) {
+            return;
+        }
+        dirtyModels.add(model);
+        dirty.put(key, model);
         if (inactive.remove(model)) {
-            active.put(Objects.requireNonNull(keys.get(model)), model);
+            notable.remove(model);
+            active.put(key, model);
+            getRoundMembers(model).add(model);
         }
     }
 
-    void deactivateModel(ModelState model) {
-        active.remove(Objects.requireNonNull(keys.get(model)));
-        inactive.add(model);
+    void markClean(ModelState model) {
+        dirtyModels.remove(model);
+        dirty.remove(Objects.requireNonNull(keys.get(model)));
     }
 
-    /** Returns up to {@code count} inactive models. Successive calls return each of them in turn. */
-    List<ModelState> takeInactive(int count) {
-        List<ModelState> taken = inactive.stream().limit(count).toList();
-        taken.forEach(inactive::addLast);
+    void deactivateModel(ModelState model, boolean isNotable) {
+        markClean(model);
+        active.remove(Objects.requireNonNull(keys.get(model)));
+        getRoundMembers(model).remove(model);
+        inactive.add(model);
+        if (isNotable) {
+            notable.add(model);
+        }
+    }
+
+    private SequencedSet<ModelState> getRoundMembers(ModelState model) {
+        return activeByRound.get(Math.floorMod(1 - getSequence(model), activeByRound.size()));
+    }
+
+    /** Returns the active models whose turn is in the round with {@code roundIndex}, and makes them dirty. */
+    List<ModelState> takeActive(int roundIndex) {
+        List<ModelState> taken = takeNext(
+                activeByRound.get(Math.floorMod(roundIndex, activeByRound.size())), WORK.modelsPerPass() / activeByRound.size());
+        taken.forEach(this::markDirty);
+        return taken;
+    }
+
+    /** Returns the inactive models whose turn is in this pass. */
+    List<ModelState> takeInactive() {
+        return takeNext(inactive, WORK.modelsPerPass());
+    }
+
+    /** Returns up to {@code count} of {@code models}. Successive calls return each of them in turn. */
+    private static List<ModelState> takeNext(SequencedSet<ModelState> models, int count) {
+        List<ModelState> taken = models.stream().limit(count).toList();
+        taken.forEach(models::addLast);
         return taken;
     }
 }

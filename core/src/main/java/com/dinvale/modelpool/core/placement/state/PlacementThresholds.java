@@ -41,16 +41,16 @@ public final class PlacementThresholds {
             /* urgentRate= */ 4);
     public static final Work WORK = new Work(
             /* roundNanos= */ 25 * MILLISECOND,
-            /* loadsPerRound= */ 200,
+            /* loadsPerRound= */ 1000,
             /* sampleSize= */ 512,
             /* retryNanos= */ 200 * MILLISECOND,
             /* retryNanosPerVisit= */ 5000,
             /* prefetchVisitsPerRound= */ 5000,
             /* prefetchScansPerPass= */ 32,
-            /* prefetchPauseFactor= */ 10,
+            /* pauseFactor= */ 10,
 
             /* deferralRoundCount= */ 64,
-            /* inactiveModelsPerPass= */ 1000);
+            /* modelsPerPass= */ 1000);
     public static final Repacking REPACKING = new Repacking(
             /* maxChainLength= */ 3,
             /* visitsPerSearch= */ 40_000,
@@ -180,14 +180,15 @@ public final class PlacementThresholds {
      *
      * @param roundNanos the period of planning rounds, and the time that the searches of one round may take
      * @param loadsPerRound bounds the duration of a round
-     * @param sampleSize feasible workers among which a search chooses, so that its cost does not grow with the pool
+     * @param sampleSize feasible workers among which a search for few loads chooses, so that its cost does not grow with the pool
      * @param retryNanos least delay after a search that found no worker, and the period of background planning
      * @param retryNanosPerVisit failed searches visit at most one worker per this time, so they never use up the rounds
      * @param prefetchVisitsPerRound the workers and copies that one round visits to plan prefetches
      * @param prefetchScansPerPass the models after this many with missing copies are planned when those are done
-     * @param prefetchPauseFactor the next pass over the prefetches begins after this multiple of the time of the last
+     * @param pauseFactor the next pass over standby replicas or prefetches begins after this multiple of the time of the
+     *     last, or after its square if that found nothing to do
      * @param deferralRoundCount changes that are not urgent reach every worker within this many rounds
-     * @param inactiveModelsPerPass the models without demand whose standby replicas one pass plans
+     * @param modelsPerPass bounds the unchanged models that one pass plans, and those without demand whose standby replicas it plans
      */
     public record Work(
             long roundNanos,
@@ -197,10 +198,16 @@ public final class PlacementThresholds {
             long retryNanosPerVisit,
             int prefetchVisitsPerRound,
             int prefetchScansPerPass,
-            int prefetchPauseFactor,
+            int pauseFactor,
 
             int deferralRoundCount,
-            int inactiveModelsPerPass) {}
+            int modelsPerPass) {
+
+        /** Standby replicas, and each active model that has not changed, are planned once in this many rounds. */
+        public int getRoundsPerPass() {
+            return (int) (retryNanos / roundNanos);
+        }
+    }
 
     /**
      * How far the search for moves of pinned replicas goes.

@@ -1,11 +1,13 @@
 package com.dinvale.modelpool.core.placement.state;
 
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * One planning round, with the totals of the schedulable workers at its start.
+ * One planning round, with the totals of the schedulable workers at its start. In a pool that is larger than a sample,
+ * the totals are up to one pass old.
  *
  * @param index counts from 1 within a term
  * @param workerCountsByMachine the keys are those of {@link WorkerState#getMachineId}
@@ -22,7 +24,15 @@ public record Round(
         double meanSharedSlots) {
     static final Round NONE = new Round(0, 0, Map.of(), 0, 0, 1);
 
+    /** Spaces a scan of {@code itemCount} items, so that a round visits about one sample of them on average. */
+    public boolean isTurnOf(int itemCount) {
+        return index % Math.min(1 + itemCount / WORK.sampleSize(), WORK.getRoundsPerPass()) == 0;
+    }
+
     Round createNext(List<Occupancy> occupancies, long nowNanos) {
+        if (!isTurnOf(occupancies.size())) {
+            return new Round(index + 1, nowNanos, workerCountsByMachine, spareCount, totalBudget, meanSharedSlots);
+        }
         Map<String, Integer> workerCounts = new HashMap<>();
         int spares = 0;
         int workerCount = 0;

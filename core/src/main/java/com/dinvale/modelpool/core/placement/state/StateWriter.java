@@ -45,7 +45,7 @@ public final class StateWriter {
         state.startRound();
         long nowNanos = state.getNanos();
         failedSearchCount = 0;
-        for (ModelState model : state.getActiveModels()) {
+        for (ModelState model : state.getDirtyModels()) {
             boolean waiting = model.isSearchDelayed(Purpose.RESERVE, nowNanos)
                     || model.isSearchDelayed(Purpose.DEMAND, nowNanos)
                     || model.isSearchDelayed(Purpose.LOCALITY, nowNanos);
@@ -114,6 +114,7 @@ public final class StateWriter {
                         : (long) failedSearchCount * state.getOccupancies().size();
                 long delayNanos = Math.max(WORK.retryNanos(), WORK.retryNanosPerVisit() * visitCount);
                 model.setPendingCause(purpose, cause, cause.delaysRetry() ? delayNanos : 0, nowNanos);
+                state.markDirty(model);
             }
         }
     }

@@ -101,6 +101,7 @@ public final class WorkerState {
         return policyRevision;
     }
 
+    /** Below {@code LIVENESS.suspectNanos()}, the value is not kept current. */
     public long getSilentNanos() {
         return silentNanos;
     }
@@ -175,7 +176,7 @@ public final class WorkerState {
 
     /** Returns whether the worker has the labels that the {@code worker_selector} of {@code model} requires. */
     public boolean isSelectedBy(ModelState model) {
-        return WorkerLabels.matchesSelector(spec, model.getPolicy().getWorkerSelectorMap());
+        return WorkerLabels.matchesSelector(spec, model.getWorkerSelector());
     }
 
     /** The keys are the names of models, and the times are on the real clock. */
@@ -281,6 +282,15 @@ public final class WorkerState {
         linkMissing = missingLinkNanosByGateway.size() > gatewayCount / 2;
     }
 
+    boolean isOverdue(long nowNanos) {
+        return nowNanos - lastMessageNanos >= LIVENESS.suspectNanos();
+    }
+
+    /** Returns whether only a silence, a closed link or a gateway's report can change the worker's liveness. */
+    boolean isHealthy() {
+        return connected && isResponsive() && missingLinkNanosByGateway.isEmpty();
+    }
+
     boolean hasRecentMessage() {
         return connected && silentNanos < LIVENESS.lostNanos();
     }
@@ -291,7 +301,7 @@ public final class WorkerState {
         if (!connected && nowNanos - linkChangeNanos >= LIVENESS.reconnectNanos()) {
             return "its link closed";
         }
-        if (nowNanos - lastMessageNanos >= LIVENESS.suspectNanos() && silentNanos >= LIVENESS.lostNanos()) {
+        if (isOverdue(nowNanos) && silentNanos >= LIVENESS.lostNanos()) {
             return "no message for " + silentNanos / MILLISECOND + " ms";
         }
         return linkMissing && !gatewaysImpaired && nowNanos - linkChangeNanos >= LIVENESS.discoveryNanos()

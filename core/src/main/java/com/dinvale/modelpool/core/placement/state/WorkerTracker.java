@@ -1,5 +1,10 @@
 package com.dinvale.modelpool.core.placement.state;
 
+import java.util.Comparator;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.MILLISECOND;
@@ -32,6 +37,13 @@ public final class WorkerTracker {
     private final PauseAwareClock livenessClock;
     private final ImpairmentTracker impairments;
     private final long term;
+
+    /** The workers that are not overdue, in the order of their last messages. */
+    private final SequencedSet<WorkerState> heardWorkers = new LinkedHashSet<>();
+
+    /** The only workers whose liveness a round checks. The removal of a worker keeps the order of the other indexes. */
+    private final Set<WorkerState> doubtfulWorkers = new TreeSet<>(Comparator.comparingInt(WorkerState::getIndex));
+
     private long lastJoinNanos;
     private long lastLateJoinNanos;
     private boolean capacityAdded;
@@ -87,7 +99,8 @@ public final class WorkerTracker {
         }
         assignments.discardChanges(worker);
         state.getArtifacts().removeWorker(worker);
-        worker.openSession(spec, livenessClock.getNanos());
+        state.openSession(worker, spec, livenessClock.getNanos());
+        heardWorkers.addLast(worker);
         events.addWorkerEvent(worker, "connected", "");
         return worker;
     }
@@ -96,6 +109,7 @@ public final class WorkerTracker {
         WorkerState worker = findWorker(id);
         if (worker != null) {
             worker.closeSession(livenessClock.getNanos());
+            doubtfulWorkers.add(worker);
             state.getArtifacts().removeWorker(worker);
         }
     }
@@ -105,6 +119,8 @@ public final class WorkerTracker {
         WorkerState worker = findWorker(id);
         if (worker != null && worker.isLost()) {
             assignments.discardChanges(worker);
+            heardWorkers.remove(worker);
+            doubtfulWorkers.remove(worker);
             state.removeWorker(worker);
             events.addWorkerEvent(worker, "removed", "");
         }
@@ -118,6 +134,7 @@ public final class WorkerTracker {
         }
         long livenessNanos = livenessClock.getNanos();
         worker.recordMessage(message.getPolicyRevision(), livenessNanos);
+        heardWorkers.addLast(worker);
         if (!worker.isResponsive() && worker.findLossCause(gatewaysImpaired, livenessNanos) == null) {
             restoreWorker(worker);
         }
@@ -144,6 +161,7 @@ public final class WorkerTracker {
             WorkerState worker = findWorker(id);
             if (worker != null) {
                 worker.recordMissingLink(gatewayId, livenessClock.getNanos());
+                doubtfulWorkers.add(worker);
             }
         }
         for (Ejection ejection : report.getEjectionsList()) {
@@ -170,11 +188,13 @@ public final class WorkerTracker {
             state.getLateWorkers().removeAll();
         }
         int gatewayCount = state.getPolicy().getPolicy().getGatewaysCount();
-        int missingLinkBalance = 0;
-        int liveCount = 0;
+        while (!heardWorkers.isEmpty() && heardWorkers.getFirst().isOverdue(livenessNanos)) {
+            doubtfulWorkers.add(heardWorkers.removeFirst());
+        }
+        int liveCount = state.getOccupancies().size() - doubtfulWorkers.size();
+        int missingLinkBalance = -liveCount;
         Map<String, Integer> cutOffCounts = new HashMap<>();
-        for (Occupancy occupancy : state.getOccupancies()) {
-            WorkerState worker = occupancy.getWorker();
+        for (WorkerState worker : doubtfulWorkers) {
             worker.updateSilence(gatewayCount, livenessNanos);
             missingLinkBalance += !worker.hasRecentMessage() ? 0 : worker.isLinkMissing() ? 1 : -1;
             if (worker.hasRecentMessage()) {
@@ -186,8 +206,9 @@ public final class WorkerTracker {
         int halfCount = liveCount / 2;
         cutOffCounts.values().removeIf(count -> count <= halfCount);
         state.setIsolatedGateways(cutOffCounts.keySet());
-        for (Occupancy occupancy : state.getOccupancies()) {
-            WorkerState worker = occupancy.getWorker();
+        doubtfulWorkers.removeIf(WorkerState::isHealthy);
+        for (WorkerState worker : doubtfulWorkers) {
+            Occupancy occupancy = state.getOccupancy(worker);
             String cause = worker.isLost() ? null : worker.findLossCause(gatewaysImpaired, livenessNanos);
             if (cause != null) {
                 loseWorker(occupancy, cause);
@@ -198,7 +219,7 @@ public final class WorkerTracker {
         impairments.updateImpairments();
         if (capacityAdded) {
             capacityAdded = false;
-            for (ModelState model : state.getActiveModels()) {
+            for (ModelState model : state.getDirtyModels()) {
                 if (model.getPendingCause(Purpose.RESERVE) != PendingCause.NONE) {
                     // So that it is planned before a rollout takes the capacity.
                     state.markChanged(model);
