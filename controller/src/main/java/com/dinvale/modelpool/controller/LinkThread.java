@@ -1,14 +1,14 @@
 package com.dinvale.modelpool.controller;
 
-import com.dinvale.modelpool.transport.link.LeaderLink;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.core.placement.Planner;
 import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.link.LeaderLink;
 import io.netty.util.concurrent.AbstractEventExecutor;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 

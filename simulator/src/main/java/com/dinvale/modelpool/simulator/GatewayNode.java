@@ -45,6 +45,8 @@ final class GatewayNode extends Node {
     private long lastStorageId = 2;
     private long socketId = 1;
 
+    long peerMessageCount;
+
     GatewayNode(World world, String id) {
         super(world, id);
         this.world = world;
@@ -234,6 +236,7 @@ final class GatewayNode extends Node {
 
         @Override
         public void sendToPeer(String gatewayId, PeerMessage message) {
+            peerMessageCount++;
             GatewayNode peer = Objects.requireNonNull(world.gatewaysById.get(gatewayId));
             PeerMessage sent = switch (world.bug) {
                 case EARLY_CONFIRMATION -> message.toBuilder().setCaughtUp(true).build();

@@ -246,6 +246,11 @@ public final class GatewayCore<P> {
         }
 
         @Override
+        public boolean needsAllPeers() {
+            return slowDetector.needsAllReports();
+        }
+
+        @Override
         public void onPolicy(PolicySnapshot policy) {
             router.applyPolicy(policy);
             List<GatewayMember> peers = policy.getPolicy().getGatewaysList().stream()

@@ -79,6 +79,15 @@ public final class SlowGatewayDetector {
         return state == State.EJECTED;
     }
 
+    /** Whether the next windows may start or end an ejection, for which they need the reports of all peers. */
+    public boolean needsAllReports() {
+        return isEjected() || isOnProbation() || health.getLagNanos() >= SLOW_LAG_NANOS;
+    }
+
+    private boolean isOnProbation() {
+        return state == State.RECOVERED && getNanosSinceChange() < PROBATION_NANOS;
+    }
+
     /** Returns this gateway's report, which the peers must get several times a second. */
     public GatewayHealth getHealth() {
         return health;
@@ -107,7 +116,7 @@ public final class SlowGatewayDetector {
         } else if (!ready) {
             meter.reset();
             slowWindowCount = 0;
-        } else if (state == State.RECOVERED && getNanosSinceChange() < PROBATION_NANOS && isSlow(lastLagNanos)) {
+        } else if (isOnProbation() && isSlow(lastLagNanos)) {
             startEjection(lastLagNanos);
         } else {
             slowWindowCount = isSlow(medianLagNanos) ? slowWindowCount + 1 : 0;

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A gateway's side of coordination: its policy, approval lease and quotas, and the relay of the policy and the worker
  * directory between gateways. Messages may be lost, delayed, duplicated or reordered.
+ *
+ * <p>A gateway exchanges heartbeats with every peer, unless it is <em>quiet</em>: the leader renews its lease, it aggregates
+ * no quota, and the hubs of a large pool reach all gateways. Two quiet gateways only keep their link in use.
  */
 public final class GatewayCoordinator {
 
@@ -37,6 +40,11 @@ public final class GatewayCoordinator {
         void sendToLeader(LeaseRequestMessage message);
 
         void sendToPeer(String gatewayId, PeerMessage message);
+
+        /** Whether the gateway needs the heartbeats of every peer, for a purpose other than its lease and quotas. */
+        default boolean needsAllPeers() {
+            return false;
+        }
 
         /** The policy counts as applied when this returns. */
         void onPolicy(PolicySnapshot policy);
@@ -84,6 +92,7 @@ public final class GatewayCoordinator {
     private boolean hasLeader;
     private long leaderTimeoutNanos;
     private boolean draining;
+    private boolean quiet;
     /** 0 unless the gateway is leaving. */
     private long leaveDeadlineNanos;
 
@@ -186,7 +195,7 @@ public final class GatewayCoordinator {
 
     /** Whether the latest message of a peer in contact passes {@code filter}. */
     public boolean hasPeer(Predicate<PeerMessage> filter) {
-        return peers.values().stream().anyMatch(peer -> filter.test(peer.latest) && isInContact(peer.id));
+        return peers.values().stream().anyMatch(peer -> filter.test(peer.latest) && isInContact(peer));
     }
 
     private void recordContact(long nowNanos) {
@@ -201,10 +210,18 @@ public final class GatewayCoordinator {
         return relayedPolicyCount;
     }
 
-    /** Whether {@code gatewayId} has echoed a message that this gateway sent within {@code silenceNanos}. */
-    public boolean isInContact(String gatewayId) {
+    /** Whether {@code peer} has echoed a message that this gateway sent within {@code silenceNanos}. */
+    private boolean isInContact(Peer peer) {
+        return clock.getNanos() - peer.echoNanos < THRESHOLDS.silenceNanos();
+    }
+
+    /** Whether messages pass in both directions. Between quiet gateways, a message and its echo each wait for their turn. */
+    public boolean isLinkWorking(String gatewayId) {
         Peer peer = peers.get(gatewayId);
-        return peer != null && clock.getNanos() - peer.echoNanos < THRESHOLDS.silenceNanos();
+        return peer != null
+                && clock.getNanos() - peer.echoNanos
+                        < THRESHOLDS.silenceNanos()
+                                + (peer.isIdle() ? 2L * peers.size() * THRESHOLDS.heartbeatNanos() : 0);
     }
 
     public void startDrain() {
@@ -341,6 +358,8 @@ public final class GatewayCoordinator {
         long echoNanos = message.getEchoIncarnation() == incarnation ? message.getEchoNanos() : 0;
         Peer peer = peers.computeIfAbsent(message.getGatewayId(), Peer::new);
         boolean newIncarnation = peer.latest.getIncarnation() != message.getIncarnation();
+        boolean woken = peer.isIdle() && !message.getQuiet();
+        peer.quiet = message.getQuiet();
         // A policy is valid in whatever order it arrives.
         if (message.hasPolicyUpdate() && applyPolicy(message.getPolicyUpdate())) {
             relayedPolicyCount++;
@@ -360,7 +379,7 @@ public final class GatewayCoordinator {
         lease.onPeerMessage(peer, nowNanos);
         quotas.onPeerMessage(peer.id, message.getClockNanos(), echoNanos, message.getQuota());
         workerClocks.releasePendingLinks();
-        if (newIncarnation || message.getRequestsPolicy() || message.getRequestsDirectory()) {
+        if (newIncarnation || woken || message.getRequestsPolicy() || message.getRequestsDirectory()) {
             answerPeer(peer, message);
         }
     }
@@ -450,6 +469,11 @@ public final class GatewayCoordinator {
         peers.values()
                 .removeIf(peer ->
                         nowNanos - peer.lastHeardNanos > THRESHOLDS.retentionNanos() && !memberIds.contains(peer.id));
+        quiet = hasLeader
+                && lease.isGrantValid(nowNanos + LeaseTiming.LEASE_NANOS - THRESHOLDS.silenceNanos())
+                && !draining
+                && !quotas.needsAllPeers(nowNanos)
+                && !host.needsAllPeers();
         if (tickCount++ % THRESHOLDS.heartbeatsPerRenewal() == 0) {
             reportToLeader(true);
         }
@@ -467,12 +491,17 @@ public final class GatewayCoordinator {
                     latest -> latest.getDirectoryHash() != workers.getHash() && latest.getDirectoryHash() != 0);
             nextDirectoryRequestNanos = directorySource == null ? 0 : nowNanos + THRESHOLDS.relayIntervalNanos();
         }
+        int index = 0;
         for (Peer peer : peers.values()) {
-            sendToPeer(
-                    peer,
-                    PeerMessage.newBuilder()
-                            .setRequestsPolicy(peer.equals(policySource))
-                            .setRequestsDirectory(peer.equals(directorySource)));
+            boolean hasTurn = index++ == Math.floorMod(tickCount, peers.size());
+            boolean isSource = peer.equals(policySource) || peer.equals(directorySource);
+            if (!quiet || !peer.isIdle() || hasTurn || isSource) {
+                sendToPeer(
+                        peer,
+                        PeerMessage.newBuilder()
+                                .setRequestsPolicy(peer.equals(policySource))
+                                .setRequestsDirectory(peer.equals(directorySource)));
+            }
         }
     }
 
@@ -501,7 +530,7 @@ public final class GatewayCoordinator {
                 .setAppliedRevision(policy.getStoredRevision())
                 .setPolicyVersion(policy.getAppliedVersion())
                 .addAllDisputedGatewayIds(silences.listDisputedIds())
-                .putAllSilenceNanosByGatewayId(silences.measureSilences(self.getId(), nowNanos))
+                .putAllSilenceNanosByGatewayId(quiet ? Map.of() : silences.measureSilences(self.getId(), nowNanos))
                 .setLeaving(leaveDeadlineNanos != 0)
                 .setRenewalNanos(renew ? nowNanos : 0)
                 .setProbe(lastProbe)
@@ -526,6 +555,8 @@ public final class GatewayCoordinator {
         if (policy.getAppliedVersion().hasSegmentId()) {
             message.setSegmentId(policy.getAppliedVersion().getSegmentId());
         }
+        quiet &= !quotas.needsAllPeers(nowNanos);
+        peer.toldQuiet = quiet;
         host.sendToPeer(
                 peer.id,
                 message.setGatewayId(self.getId())
@@ -544,6 +575,7 @@ public final class GatewayCoordinator {
                         .setCaughtUp(lease.isCaughtUp())
                         .setHasLease(lease.isValid(nowNanos))
                         .setHasLeader(hasLeader)
+                        .setQuiet(quiet)
                         .setDirectoryHash(workers.getHash())
                         .setQuota(quotas.takeBatch(peer.id))
                         .build());

@@ -4,7 +4,7 @@ package com.dinvale.modelpool.core.lease;
  * The thresholds of coordination. Unlike {@link LeaseTiming}, they affect only how soon something happens, never whether a
  * revoked digest is served.
  *
- * @param heartbeatNanos the period of a gateway's messages to each peer, which renew the majority's lease
+ * @param heartbeatNanos the period of a gateway's messages to each peer that needs them, which renew the majority's lease
  * @param heartbeatsPerRenewal a gateway asks the leader for a lease at every this many heartbeats; each costs a quorum read
  * @param silenceNanos a gateway that is silent for this long is out of contact; it spans three renewals
  * @param isolationNanos a gateway that hears nobody for this long is impaired; it exceeds the interval of renewals
@@ -17,7 +17,7 @@ package com.dinvale.modelpool.core.lease;
  * @param retentionNanos a gateway that has drained, or is not registered, is forgotten after this silence
  * @param resumeNanos a restarted gateway looks for the leader this long before it relies on its disk
  * @param leaveNanos a gateway that exits waits this long for its removal; it spans two fences that wait for a lease
- * @param maxGatewayCount the mesh between gateways is complete, so its cost grows with the square of this
+ * @param maxGatewayCount during a fault, the heartbeats between gateways grow with the square of this
  */
 record LeaseThresholds(
         long heartbeatNanos,

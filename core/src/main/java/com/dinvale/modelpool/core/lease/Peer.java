@@ -21,6 +21,12 @@ final class Peer {
     /** The value of this gateway's clock that {@link #latest} echoes; 0 if none. */
     long latestEchoNanos;
 
+    /** The peer's last message, in whatever order, said that it needs no heartbeats from this gateway. */
+    boolean quiet;
+
+    /** The last message to the peer said the same of this gateway. */
+    boolean toldQuiet;
+
     Peer(String id) {
         this.id = id;
     }
@@ -42,6 +48,11 @@ final class Peer {
             echoNanos = Math.max(echoNanos, messageEchoNanos);
         }
         return inOrder;
+    }
+
+    /** Whether neither gateway needs the other's heartbeats, and both know that. */
+    boolean isIdle() {
+        return quiet && toldQuiet;
     }
 
     /** Returns the version that the sender of {@code message} has applied, without its cluster id. */

@@ -39,5 +39,4 @@ final class PassTimer {
     void markChanged() {
         changed = true;
     }
-
 }

@@ -1,8 +1,5 @@
 package com.dinvale.modelpool.core.placement;
 
-import java.util.function.Predicate;
-import java.util.HashSet;
-import java.util.Set;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
@@ -39,9 +36,12 @@ import com.dinvale.modelpool.core.placement.state.WorkerTracker;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +54,7 @@ public final class Planner {
     public static final long ROUND_NANOS = WORK.roundNanos();
     /** A model is planned in every round for this long after a change, and the pool is not settled. */
     private static final long SETTLE_NANOS = 2 * LIVENESS.propagationNanos();
+
     private final PauseAwareClock livenessClock;
     private final ClusterState state;
     private final EventLog events;
@@ -220,8 +221,9 @@ public final class Planner {
             models.updateDemand(model);
             if (periodic.contains(model)
                     || state.getRound().index() == 1
-                    || (hasTurn(model) && (nowNanos - model.getChangedNanos() < SETTLE_NANOS
-                    || model.getRollout().isReplacing()))
+                    || (hasTurn(model)
+                            && (nowNanos - model.getChangedNanos() < SETTLE_NANOS
+                                    || model.getRollout().isReplacing()))
                     || model.getPendingCause(Purpose.RESERVE) == PendingCause.DEFERRED
                     || DemandRules.canGrow(model, nowNanos)) {
                 due.add(model);

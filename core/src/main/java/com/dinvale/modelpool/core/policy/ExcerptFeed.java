@@ -54,7 +54,9 @@ public final class ExcerptFeed {
                 prefetchedModels.remove();
             }
             // One approval suffices, and thousands of models may share a digest.
- prefetchedModels.add(policy.listApprovingModels(artifact.getDigest()).stream().limit(1).toList());
+            prefetchedModels.add(policy.listApprovingModels(artifact.getDigest()).stream()
+                    .limit(1)
+                    .toList());
             modelNames.addAll(prefetchedModels.getLast());
         }
         assignment.getReplicasList().forEach(replica -> modelNames.add(replica.getModel()));

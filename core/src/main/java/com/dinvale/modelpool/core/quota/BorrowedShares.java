@@ -39,7 +39,7 @@ final class BorrowedShares {
     }
 
     boolean isAnswered(long nowNanos) {
-        return peers.sessions.stream().noneMatch(peer -> isAnswerMissing(peer, nowNanos));
+        return peers.awaitedIds.isEmpty() && peers.sessions.stream().noneMatch(peer -> isAnswerMissing(peer, nowNanos));
     }
 
     private boolean isAnswerMissing(PeerSession peer, long nowNanos) {
@@ -63,9 +63,13 @@ final class BorrowedShares {
 
     void sendRequests(long nowNanos) {
         for (PeerSession peer : peers.sessions) {
-            if (isAnswerMissing(peer, nowNanos)) {
-                share.sendEntry(peer, QuotaEntry.newBuilder().setShareRequest(request));
-            }
+            sendRequest(peer, nowNanos);
+        }
+    }
+
+    void sendRequest(PeerSession peer, long nowNanos) {
+        if (isAnswerMissing(peer, nowNanos)) {
+            share.sendEntry(peer, QuotaEntry.newBuilder().setShareRequest(request));
         }
     }
 

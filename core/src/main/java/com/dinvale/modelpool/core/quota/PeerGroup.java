@@ -6,7 +6,9 @@ import com.dinvale.modelpool.api.CoalescingTimer;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.QuotaEntry;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -32,6 +34,17 @@ final class PeerGroup {
     boolean canLend;
     boolean canAggregate;
     long maxRoundTripNanos;
+    final Hubs hubs;
+
+    /** This gateway is a candidate or an aggregator for some model, or was at its last tick. */
+    boolean aggregating;
+
+    /** The holders of shares that a candidate has asked to resume their heartbeats. */
+    final Set<String> awaitedIds = new HashSet<>();
+
+    /** The holders of shares that send this gateway no heartbeats, because it relies on the hubs. */
+    List<String> idleIds = List.of();
+
     long sentEntryCount;
     long waitedRequestCount;
 
@@ -55,6 +68,7 @@ final class PeerGroup {
         this.shareExpirer = shareExpirer;
         this.sender = sender;
         this.sessions = sessions;
+        hubs = new Hubs(gatewayId);
     }
 
     long createId() {
@@ -79,14 +93,32 @@ final class PeerGroup {
         degradedUntilNanos = nowNanos + 2 * THRESHOLDS.recoveryNanos();
     }
 
-    /** Returns the gateway with the highest rendezvous hash for the model; null stands for this one. */
+    /** Opens the sessions that an aggregator needs. They arrive at about the time of the arbiter's answer. */
+    void wakeIdlePeers() {
+        List<String> ids = idleIds;
+        idleIds = List.of();
+        aggregating = true;
+        if (!ids.isEmpty()) {
+            awaitedIds.addAll(ids);
+            clock.schedule(0, () -> ids.forEach(sender));
+            clock.schedule(THRESHOLDS.waitTimeoutNanos(), awaitedIds::clear);
+        }
+    }
+
+    /** Returns the gateway, or if there are hubs the hub, with the highest rendezvous hash for the model; null stands for this one. */
     @Nullable
     PeerSession selectArbiter(String modelName, long nowNanos) {
         PeerSession best = null;
-        long bestRank = canAggregate ? computeRank(modelName, gatewayId) : Long.MIN_VALUE;
+        boolean onlyHubs = hubs.isHub()
+                || sessions.stream()
+                        .anyMatch(session -> session.hub && session.canAggregate && session.isInContact(nowNanos));
+        long bestRank = canAggregate && onlyHubs == hubs.isHub() ? computeRank(modelName, gatewayId) : Long.MIN_VALUE;
         for (PeerSession session : sessions) {
             long rank = computeRank(modelName, session.gatewayId);
-            if (rank > bestRank && session.canAggregate && session.isInContact(nowNanos)) {
+            if (rank > bestRank
+                    && (session.hub || !onlyHubs)
+                    && session.canAggregate
+                    && session.isInContact(nowNanos)) {
                 best = session;
                 bestRank = rank;
             }
@@ -99,7 +131,7 @@ final class PeerGroup {
     }
 
     /** Part of the protocol: every gateway must compute the same ranks. */
-    private static long computeRank(String modelName, String gatewayId) {
+    static long computeRank(String modelName, String gatewayId) {
         long value = (((long) modelName.hashCode() << 32) + gatewayId.hashCode()) * 0x9E3779B97F4A7C15L;
         return (value ^ (value >>> 31)) * 0xBF58476D1CE4E5B9L;
     }

@@ -25,6 +25,8 @@ final class PeerSession {
     double share;
 
     boolean canAggregate;
+    boolean hub;
+    boolean reachesAll;
 
     /** Smoothed, and including the time that messages wait for either gateway's event loop. */
     long roundTripNanos;
@@ -41,6 +43,11 @@ final class PeerSession {
         // A message that waited out a pause says little about the next one.
         long limitNanos = 2 * roundTripNanos + 2 * THRESHOLDS.electionNanos();
         roundTripNanos += (Math.clamp(sampleNanos, 0, limitNanos) - roundTripNanos) / 8;
+    }
+
+    /** Whether the peer has missed no heartbeat. */
+    boolean isCurrent(long nowNanos) {
+        return nowNanos - lastMessageNanos < 2 * THRESHOLDS.tickNanos();
     }
 
     boolean isInContact(long nowNanos) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * becomes the model's <em>aggregator</em>: the others lend it parts of their shares, and it grants them tokens. Each part
  * is in one bucket at a time, and granted tokens count against the capacity until they are spent, so the admissions in any
  * interval stay within those of one central bucket. A loan expires when heartbeats stop.
+ * In a large pool, only aggregators and {@link Hubs} have sessions with all other gateways.
  */
 public final class QuotaManager {
     private final String gatewayId;
@@ -57,6 +58,7 @@ public final class QuotaManager {
     private long fencedRevision;
     private boolean active;
     private boolean draining;
+    private boolean reachesAll;
     private long nextExpiryNanos = Long.MAX_VALUE;
     private long pausedNanos;
     private long backlogUntilNanos;
@@ -108,6 +110,11 @@ public final class QuotaManager {
         return nowNanos < backlogUntilNanos;
     }
 
+    /** Whether heartbeats with the hubs do not suffice, because this gateway aggregates, or a share is unreachable. */
+    public boolean needsAllPeers(long nowNanos) {
+        return !peers.hubs.isPoolReachable() || peers.isDegraded(nowNanos) || peers.aggregating;
+    }
+
     /** Returns the fraction of every quota that belongs to this gateway. */
     public double getOwnShare() {
         return peers.ownShare;
@@ -150,6 +157,7 @@ public final class QuotaManager {
         ModelChanges changes = snapshot.compareModels(policy);
         policy = snapshot;
         peers.policyRevision = policy.getRevision();
+        peers.hubs.applyPolicy(policy.getPolicy());
         if (shares.updateTargets(policy.getPolicy(), fencedRevision, nowNanos)) {
             applyShares(nowNanos);
         }
@@ -230,13 +238,23 @@ public final class QuotaManager {
         peers.maxRoundTripNanos = 0;
         for (PeerSession session : sessions.values()) {
             peers.maxRoundTripNanos = Math.max(peers.maxRoundTripNanos, session.roundTripNanos);
-            reachableShare += nowNanos - session.lastMessageNanos < 2 * THRESHOLDS.tickNanos() ? session.share : 0;
+            reachableShare += session.isCurrent(nowNanos) ? session.share : 0;
         }
-        if (reachableShare < 1 - TokenBucket.EPSILON) {
+        reachesAll = reachableShare >= 1 - TokenBucket.EPSILON;
+        peers.hubs.checkSessions(sessions.values(), nowNanos);
+        if (!reachesAll && !(active && peers.hubs.isPoolReachable())) {
             peers.markDegraded(nowNanos);
         } else {
             rejoinUntilNanos = 0;
         }
+        peers.idleIds = !peers.hubs.isPoolReachable()
+                ? List.of()
+                : shares.getHolderIds().stream()
+                        .filter(id -> !id.equals(gatewayId)
+                                && !(sessions.containsKey(id)
+                                        && sessions.get(id).isCurrent(nowNanos)))
+                        .sorted()
+                        .toList();
         updatePermissions(nowNanos);
         maintainLoans(nowNanos);
     }
@@ -244,6 +262,7 @@ public final class QuotaManager {
     private void maintainLoans(long nowNanos) {
         List.copyOf(activeProtocols).forEach(protocol -> protocol.maintainLoans(nowNanos));
         activeProtocols.removeIf(protocol -> protocol.getRole() == QuotaRole.LOCAL);
+        peers.aggregating = activeProtocols.stream().anyMatch(protocol -> protocol.getRole() != QuotaRole.LENDER);
         dropRemovedModels();
     }
 
@@ -266,6 +285,8 @@ public final class QuotaManager {
         session.lastMessageNanos = nowNanos;
         session.peerClockNanos = peerClockNanos;
         session.canAggregate = batch.getCanAggregate();
+        session.hub = batch.getHub();
+        session.reachesAll = batch.getReachesAll();
         if (batch.getLoanStartNanos() != 0) {
             session.recordRoundTrip(nowNanos - batch.getLoanStartNanos() - batch.getEchoDelayNanos());
         }
@@ -275,6 +296,9 @@ public final class QuotaManager {
         }
         session.loanExpiryNanos = batch.getLoanStartNanos() + THRESHOLDS.loanNanos();
         updatePeerShare(session, nowNanos);
+        if (peers.awaitedIds.remove(peerId)) {
+            activeProtocols.forEach(protocol -> protocol.onPeerWoken(session, nowNanos));
+        }
         for (QuotaEntry entry : batch.getEntriesList()) {
             ModelQuota model = models.get(entry.getModel());
             if (model != null && entry.hasAdmittedCount()) {
@@ -287,7 +311,10 @@ public final class QuotaManager {
 
     /** Returns the quota part of the next message to {@code peerId}. */
     public QuotaBatch takeBatch(String peerId) {
-        QuotaBatch.Builder batch = QuotaBatch.newBuilder().setCanAggregate(peers.canAggregate);
+        QuotaBatch.Builder batch = QuotaBatch.newBuilder()
+                .setCanAggregate(peers.canAggregate)
+                .setHub(peers.hubs.isHub())
+                .setReachesAll(reachesAll);
         PeerSession session = sessions.get(peerId);
         if (session != null) {
             batch.setSessionId(session.sessionId)

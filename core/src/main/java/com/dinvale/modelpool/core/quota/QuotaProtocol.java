@@ -199,6 +199,7 @@ final class QuotaProtocol {
             return;
         }
         setRole(QuotaRole.CANDIDATE);
+        peers.wakeIdlePeers();
         peers.schedule(getElectionNanos(), timeNanos -> {
             if (role == QuotaRole.CANDIDATE && !startAggregate(timeNanos)) {
                 setRole(QuotaRole.LOCAL);
@@ -225,6 +226,7 @@ final class QuotaProtocol {
         if (aggregate != null || loan != null || closed || !peers.canAggregate) {
             return false;
         }
+        peers.wakeIdlePeers();
         aggregate = new ShareAggregate(peers, share, this::servePending, nowNanos);
         setRole(QuotaRole.AGGREGATOR);
         aggregate.collectShares(pending.hasWaiters(), nowNanos);
@@ -364,6 +366,13 @@ final class QuotaProtocol {
         loan = null;
         share.setLentFraction(0, nowNanos);
         setRole(QuotaRole.LOCAL);
+    }
+
+    /** {@code peer} has resumed its heartbeats, and has missed the request for shares. */
+    void onPeerWoken(PeerSession peer, long nowNanos) {
+        if (aggregate != null && role == QuotaRole.AGGREGATOR) {
+            aggregate.loans.sendRequest(peer, nowNanos);
+        }
     }
 
     void dropLoan(PeerSession lender, long nowNanos) {

@@ -19,6 +19,7 @@ package com.dinvale.modelpool.core.quota;
  * @param maxGapIntervals a gap of this many mean intervals ends a burst; Poisson traffic has one in 20,000 requests
  * @param headroomFactor covers the clients of a failed gateway, which move to the others
  * @param backoffFraction of {@code burst / rate}: how long a refused gateway refuses without asking again
+ * @param hubCount the gateways of a large pool that watch the others; they are as loaded as in a complete mesh
  */
 record QuotaThresholds(
         long loanNanos,
@@ -35,7 +36,8 @@ record QuotaThresholds(
         double minKeptTokens,
         double maxGapIntervals,
         double headroomFactor,
-        double backoffFraction) {
+        double backoffFraction,
+        int hubCount) {
     private static final long MILLISECOND = 1_000_000;
 
     /** The drift of two clocks that the bound tolerates. */
@@ -56,7 +58,8 @@ record QuotaThresholds(
             /* minKeptTokens= */ 8,
             /* maxGapIntervals= */ 10,
             /* headroomFactor= */ 1.5,
-            /* backoffFraction= */ 0.125);
+            /* backoffFraction= */ 0.125,
+            /* hubCount= */ 4);
 
     /** Outlasts a granted token. */
     long getEscrowNanos() {

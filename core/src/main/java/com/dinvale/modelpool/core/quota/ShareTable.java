@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.proto.*;
 import java.util.*;
+import java.util.Set;
 
 /**
  * The fraction of every quota that belongs to each gateway: equal parts for those that are not suspended. The fractions
@@ -17,6 +18,10 @@ final class ShareTable {
 
     double getShare(String gatewayId) {
         return shares.getOrDefault(gatewayId, 0.0);
+    }
+
+    Set<String> getHolderIds() {
+        return shares.keySet();
     }
 
     /** Returns whether the shares may have changed. */

@@ -78,7 +78,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                 settings.getListenAddress(linkPort),
                 this::admitPeer,
                 this::onPeerMessage,
-                this::isInContact);
+                this::isLinkWorking);
         loop = transport.getLoop();
         zone = settings.zone();
         store = new PolicyStore(settings.dataDirectory().resolve("policy-" + settings.id()));
@@ -231,8 +231,8 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         this.peerReturnListener = peerReturnListener;
     }
 
-    private boolean isInContact(String gatewayId) {
-        return coordinator.isInContact(gatewayId);
+    private boolean isLinkWorking(String gatewayId) {
+        return coordinator.isLinkWorking(gatewayId);
     }
 
     private final class CoreHost implements GatewayCore.Host<ByteBuf>, ByteBufPayloads {

@@ -33,18 +33,18 @@ final class GatewayMesh implements AutoCloseable {
     private final Map<String, Connection> acceptedConnections = new HashMap<>();
     private final Set<Connection> openConnections = new HashSet<>();
 
-    /** {@code isInContact} says whether messages pass in both directions between this gateway and the given one. */
+    /** {@code isLinkWorking} says whether messages pass in both directions between this gateway and the given one. */
     GatewayMesh(
             Transport transport,
             Address address,
             Predicate<PeerMessage> peerFilter,
             Consumer<PeerMessage> receiver,
-            Predicate<String> isInContact) {
+            Predicate<String> isLinkWorking) {
         this.transport = transport;
         this.peerFilter = peerFilter;
         this.receiver = receiver;
         listener = PROTOCOL.listen(transport, address, () -> new Connection(null));
-        checker = transport.getLoop().scheduleRepeating(CHECK_INTERVAL_NANOS, () -> closeSilentLinks(isInContact));
+        checker = transport.getLoop().scheduleRepeating(CHECK_INTERVAL_NANOS, () -> closeSilentLinks(isLinkWorking));
     }
 
     int getPort() {
@@ -80,9 +80,9 @@ final class GatewayMesh implements AutoCloseable {
     }
 
     /** After a partition, TCP's retransmission backoff would keep an old link silent for much longer than a new one. */
-    private void closeSilentLinks(Predicate<String> isInContact) {
+    private void closeSilentLinks(Predicate<String> isLinkWorking) {
         for (Connection connection : openConnections) {
-            boolean inContact = connection.gatewayId != null && isInContact.test(connection.gatewayId);
+            boolean inContact = connection.gatewayId != null && isLinkWorking.test(connection.gatewayId);
             connection.silentCheckCount = inContact ? 0 : connection.silentCheckCount + 1;
             if (connection.silentCheckCount > MAX_SILENT_CHECKS) {
                 connection.closeLink();

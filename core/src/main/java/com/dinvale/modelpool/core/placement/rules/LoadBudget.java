@@ -1,7 +1,5 @@
 package com.dinvale.modelpool.core.placement.rules;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Iterator;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 
 import com.dinvale.modelpool.api.proto.ReplicaClass;
@@ -13,9 +11,10 @@ import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one limit on loads: a machine runs a few process starts or prefetches per CPU. A load counts only those of its own or
@@ -108,7 +107,8 @@ public final class LoadBudget {
 
     private boolean isFull(String machineId) {
         Iterator<Occupancy> members = state.getMachineOccupancies(machineId).iterator();
-        return !members.hasNext() || getUnits(machineId) >= getLimit(members.next().getWorker());
+        return !members.hasNext()
+                || getUnits(machineId) >= getLimit(members.next().getWorker());
     }
 
     private boolean takesSpares() {
@@ -118,8 +118,7 @@ public final class LoadBudget {
     /** Standby replicas and prefetches also wait until the worker's link is free of other loads, and it has CPU time to spare. */
     public boolean allowsLoad(Occupancy occupancy) {
         WorkerState worker = occupancy.getWorker();
-        return (getUnits(worker.getMachineId()) < getLimit(worker)
-                        || (takesSpares() && worker.hasSpareProcess()))
+        return (getUnits(worker.getMachineId()) < getLimit(worker) || (takesSpares() && worker.hasSpareProcess()))
                 && !loadingMachineIds.contains(worker.getMachineId())
                 && (takesSpares()
                         || !(worker.isShortOfCpu()

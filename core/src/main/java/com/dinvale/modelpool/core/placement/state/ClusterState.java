@@ -1,14 +1,12 @@
 package com.dinvale.modelpool.core.placement.state;
 
-import com.dinvale.modelpool.api.proto.WorkerSpec;
-import java.util.stream.Stream;
-import java.util.HashSet;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,6 +18,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The workers, models and replicas. Only this package changes them; the planning rules read them. */

@@ -1,16 +1,15 @@
 package com.dinvale.modelpool.core.placement.state;
 
-import java.util.SequencedMap;
-import java.util.Iterator;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import java.util.EnumMap;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 
 /** One model's offered rate, from the reports of all gateways. It follows a surge at once, and ignores Poisson noise. */

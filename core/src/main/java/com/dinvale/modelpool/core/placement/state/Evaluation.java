@@ -184,8 +184,10 @@ final class Evaluation {
             return new Verdict(Verdict.Kind.PENDING, "requests are still running on " + name);
         }
         long unansweredCount = countUnanswered();
-        // A version that rejects what the stable one rejects does answer, so an attempt that found it busy leaves no doubt.
-        long doubtfulCount = unansweredCount - (hasOnlySharedRejections() ? Math.min(starvedCount, unansweredCount - countFailures()) : 0);
+        // A version that rejects what the stable one rejects does answer, so an attempt that found it busy leaves no
+        // doubt.
+        long doubtfulCount = unansweredCount
+                - (hasOnlySharedRejections() ? Math.min(starvedCount, unansweredCount - countFailures()) : 0);
         if (resultCount == 0 && (resultRequired || doubtfulCount + sharedFailureCount > 0)) {
             restartVerdict();
             // An input or a timeout that no version could serve is no reason for a halt, which is permanent.

@@ -1,18 +1,19 @@
 package com.dinvale.modelpool.core.placement.state;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
-import java.util.HashSet;
-import java.util.Set;
+
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,8 @@ final class OrderedModels {
     private final Set<ModelState> dirtyModels = new HashSet<>();
 
     /** The active models, by the round of a pass in which they are planned. */
-    private final List<SequencedSet<ModelState>> activeByRound = Stream.<SequencedSet<ModelState>>generate(LinkedHashSet::new)
+    private final List<SequencedSet<ModelState>> activeByRound = Stream.<SequencedSet<ModelState>>generate(
+                    LinkedHashSet::new)
             .limit(WORK.getRoundsPerPass())
             .toList();
 
@@ -159,7 +161,8 @@ final class OrderedModels {
     /** Returns the active models whose turn is in the round with {@code roundIndex}, and makes them dirty. */
     List<ModelState> takeActive(int roundIndex) {
         List<ModelState> taken = takeNext(
-                activeByRound.get(Math.floorMod(roundIndex, activeByRound.size())), WORK.modelsPerPass() / activeByRound.size());
+                activeByRound.get(Math.floorMod(roundIndex, activeByRound.size())),
+                WORK.modelsPerPass() / activeByRound.size());
         taken.forEach(this::markDirty);
         return taken;
     }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.placement.state;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
