@@ -9,6 +9,10 @@ abstract class Node {
     final int index;
     private @Nullable NodeProcess process;
 
+    /** The CPUs of the node's process; null if its work takes no time. */
+    @Nullable
+    CpuHost cpus;
+
     Node(Environment environment, String id) {
         this.environment = environment;
         this.id = id;

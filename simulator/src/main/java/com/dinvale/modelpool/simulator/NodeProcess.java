@@ -6,12 +6,18 @@ import java.util.Queue;
 
 /** One incarnation of a node: an event loop with a clock of its own origin and rate, which keeps running during a pause. */
 final class NodeProcess implements Scheduler {
+    /** The CPU time of the event loop for a message, with those that it causes. */
+    static final long MESSAGE_NANOS = 300_000;
+
     final Node node;
     private final Environment environment;
     private long originNanos;
     private final double clockRate;
     private final Queue<Runnable> dueTimers = new ArrayDeque<>();
     private final Queue<Runnable> receivedMessages = new ArrayDeque<>();
+    private final Queue<Runnable> unreadMessages = new ArrayDeque<>();
+    private long idleNanos;
+    private long idleSinceNanos;
     private boolean paused;
     private boolean killed;
     private int pauseCount;
@@ -45,7 +51,43 @@ final class NodeProcess implements Scheduler {
     }
 
     void deliverMessage(Runnable handler) {
-        runOrQueue(receivedMessages, handler);
+        CpuHost cpus = node.cpus;
+        if (cpus == null) {
+            runOrQueue(receivedMessages, handler);
+            return;
+        }
+        idleNanos = getIdleNanos();
+        if (unreadMessages.add(handler) && unreadMessages.size() == 1) {
+            readMessage(cpus);
+        }
+    }
+
+    private void readMessage(CpuHost cpus) {
+        cpus.critical.startBurst(
+                MESSAGE_NANOS,
+                () -> runOrQueue(receivedMessages, () -> {
+                    unreadMessages.element().run();
+                    unreadMessages.remove();
+                    idleSinceNanos = environment.getNanos();
+                    if (!unreadMessages.isEmpty()) {
+                        readMessage(cpus);
+                    }
+                }));
+    }
+
+    /** Returns the time for which the event loop has had no message to read. */
+    long getIdleNanos() {
+        return idleNanos + (unreadMessages.isEmpty() ? environment.getNanos() - idleSinceNanos : 0);
+    }
+
+    /** Runs {@code task} on the event loop once another thread has received {@code cpuNanos} at the lowest priority. */
+    void runAfterBackgroundWork(long cpuNanos, Runnable task) {
+        CpuHost cpus = node.cpus;
+        if (cpus == null) {
+            task.run();
+        } else {
+            cpus.loading.startBurst(cpuNanos, () -> deliverMessage(task));
+        }
     }
 
     private void runOrQueue(Queue<Runnable> queue, Runnable event) {

@@ -22,6 +22,7 @@ import java.util.Set;
 /** The modelled links from one gateway process to the workers in its directory. */
 final class WorkerLinks {
     private static final long DIAL_INTERVAL_NANOS = 250 * World.MILLISECOND;
+    private static final long HANDSHAKE_NANOS = 10 * World.MILLISECOND;
 
     private final World world;
     private final GatewayNode gateway;
@@ -87,6 +88,7 @@ final class WorkerLinks {
             workerProcess = Objects.requireNonNull(worker.getProcess());
             upstream = world.network.new Stream(process, workerProcess);
             Network.Stream downstream = world.network.new Stream(workerProcess, process);
+            workerProcess.runAfterBackgroundWork(HANDSHAKE_NANOS, () -> {});
             upstream.sendMessage(() -> sessions.add(Objects.requireNonNull(worker.getCore())
                     .getEndpoint()
                     .openSession((message, payload) ->

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.SourceRequest;
@@ -14,6 +15,7 @@ import com.dinvale.modelpool.api.proto.TransferScheme;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.core.residency.WorkerCore;
+import com.dinvale.modelpool.core.slots.ExecutionTime;
 import com.dinvale.modelpool.core.slots.Payloads;
 import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.core.slots.TimedExecution;
@@ -31,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 final class WorkerNode extends Node {
     static final long MODEL_BYTES = 1 << 20;
     static final long SERVICE_NANOS = 30 * World.MILLISECOND;
+
+    /** The CPU time of a process start, and of a fetch with its handshake and its checksum. */
+    private static final long START_NANOS = 150 * World.MILLISECOND;
+
+    private static final long FETCH_NANOS = 30 * World.MILLISECOND;
 
     final World world;
     /** What can go wrong with one execution. */
@@ -112,6 +119,9 @@ final class WorkerNode extends Node {
                     this,
                     this,
                     report -> link.sendMessage(NodeMessage.newBuilder().setWorkerReport(report)));
+            if (cpus != null) {
+                core.getEndpoint().getCpuPressure().setMeter(cpus.createMeter(process));
+            }
         }
 
         @Override
@@ -147,7 +157,7 @@ final class WorkerNode extends Node {
             }
             sendTrackerRequest(TrackerRequest.newBuilder()
                     .addFetches(SourceRequest.newBuilder().setDigest(digest).setScheme(TransferScheme.CHAIN)));
-            process.schedule(fetchDelayNanos + world.random.nextLong(400 * World.MILLISECOND), () -> {
+            Runnable finish = () -> {
                 boolean fetched = Defect.parseDigest(digest) != Defect.UNFETCHABLE
                         && (!world.storeDown
                                 || world.workers.stream().anyMatch(worker -> worker.cachedDigests.contains(digest)));
@@ -162,7 +172,10 @@ final class WorkerNode extends Node {
                 }
                 sendTrackerRequest(request);
                 onEnded.accept(fetched);
-            });
+            };
+            process.schedule(
+                    fetchDelayNanos + world.random.nextLong(400 * World.MILLISECOND),
+                    () -> process.runAfterBackgroundWork(FETCH_NANOS, finish));
         }
 
         @Override
@@ -194,6 +207,7 @@ final class WorkerNode extends Node {
             private final long memoryBytes;
             private final Defect defect;
             private final World.Timing timing;
+            private final boolean critical;
             private final Events events;
             private final List<TimedExecution> executions = new ArrayList<>();
             private BitSet exclusiveSlots = new BitSet();
@@ -205,6 +219,7 @@ final class WorkerNode extends Node {
                 memoryBytes = policy.getMemoryBytes();
                 defect = Defect.parseDigest(digest);
                 timing = world.timingsByModel.getOrDefault(model, World.Timing.DEFAULT);
+                critical = policy.getPriority() == Priority.CRITICAL;
                 this.digest = digest;
                 this.events = events;
             }
@@ -219,10 +234,12 @@ final class WorkerNode extends Node {
                     throw new ViolationException(
                             "P6", id + " runs " + modelProcesses.size() + " model processes, which exceed its memory");
                 }
-                runUnlessStopped(world.random.nextLong(100 * World.MILLISECOND), () -> {
-                    events.onStarted();
-                    fetchArtifact(digest, fetched -> runUnlessStopped(0, () -> loadModel(fetched)));
-                });
+                process.runAfterBackgroundWork(
+                        START_NANOS,
+                        () -> runUnlessStopped(world.random.nextLong(100 * World.MILLISECOND), () -> {
+                            events.onStarted();
+                            fetchArtifact(digest, fetched -> runUnlessStopped(0, () -> loadModel(fetched)));
+                        }));
             }
 
             /** A model with less memory than its artifact's size does not load. */
@@ -290,28 +307,38 @@ final class WorkerNode extends Node {
                 }
                 long serviceNanos =
                         timing.serviceNanos() * (fault == Fault.SLOW || fault == Fault.STALL ? 3 : slowdownFactor);
+                Consumer<ExecutionTime> onEnd = time -> {
+                    executions.removeIf(TimedExecution::hasEnded);
+                    if (!stopped) {
+                        completion.complete(
+                                List.of(
+                                        status == Completed.Status.OK
+                                                ? RequestOutcome.ofResult(digest + " " + input)
+                                                : RequestOutcome.ofError(status, "")),
+                                time);
+                    }
+                };
+                if (cpus != null) {
+                    long cpuNanos = Math.min(serviceNanos, world.maxRequestCpuNanos);
+                    return new HostedExecution(
+                            process,
+                            critical ? cpus.critical : cpus.shared,
+                            new HostedExecution.Cost(cpuNanos, serviceNanos - cpuNanos),
+                            onEnd);
+                }
                 TimedExecution execution = new TimedExecution(
                         process,
                         slotIndexes,
                         input.equals(ClientCall.ENDLESS_INPUT) ? 100 * World.SECOND : serviceNanos,
-                        time -> {
-                            executions.removeIf(TimedExecution::hasEnded);
-                            if (!stopped) {
-                                completion.complete(
-                                        List.of(
-                                                status == Completed.Status.OK
-                                                        ? RequestOutcome.ofResult(digest + " " + input)
-                                                        : RequestOutcome.ofError(status, "")),
-                                        time);
-                            }
-                        });
+                        onEnd);
                 executions.add(execution);
                 return execution;
             }
 
             @Override
             public void probe(Runnable onReply) {
-                runUnlessStopped(Math.max(100_000, stalledUntilNanos - world.getNanos()), onReply);
+                runUnlessStopped(
+                        Math.max(100_000, stalledUntilNanos - world.getNanos()), () -> process.deliverMessage(onReply));
             }
 
             @Override

@@ -23,6 +23,10 @@ final class World extends Environment {
 
     final List<WorkerNode> workers = new ArrayList<>();
     final List<ControllerNode> controllers = new ArrayList<>();
+
+    /** On a {@link CpuHost}, a request blocks for the rest of its service time. */
+    long maxRequestCpuNanos = Long.MAX_VALUE;
+
     final ReplicatedLog log = new ReplicatedLog(this);
     final PromiseChecker checker = new PromiseChecker(this);
 

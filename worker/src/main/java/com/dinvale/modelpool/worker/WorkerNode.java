@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.artifact.transfer.WorkerArtifacts;
 import com.dinvale.modelpool.core.residency.WorkerCore;
+import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.runtime.ProtectedFiles;
 import com.dinvale.modelpool.runtime.SecretFiles;
 import com.dinvale.modelpool.transport.IoLoops;
@@ -148,6 +149,9 @@ public final class WorkerNode implements RunningNode {
                 new ProcessHost(artifacts, processes, isolation, spec.getMaxArtifactBytes() > 0),
                 GatewaySession.PAYLOADS,
                 session);
+        core.getEndpoint()
+                .getCpuPressure()
+                .setMeter(new KernelCpuMeter(Path.of("/"), Linux::getAffinity, System::nanoTime));
         metrics = new WorkerMetrics(loop, spec, core);
         versionStore = new VersionStore(node.dataDirectory().resolve("policy"));
         leader = new LeaderLink(transport, settings.controllers(), session);

@@ -92,7 +92,7 @@ public final class WorkerCore<P> {
         publishTable();
         scheduler.scheduleRepeating(MEASUREMENT_PERIOD_NANOS, () -> {
             boolean wasShortOfCpu = shortOfCpu;
-            shortOfCpu = endpoint.getCpuPressure().takeSustainedShortage();
+            shortOfCpu = endpoint.getCpuPressure().takeShortage();
             if (residency.refreshServiceTimes() || shortOfCpu != wasShortOfCpu) {
                 publishChanges();
             }
@@ -199,6 +199,7 @@ public final class WorkerCore<P> {
                 .setClusterId(policy.getPolicy().getClusterId())
                 .setPolicyRevision(policy.getRevision())
                 .setZone(spec.getZone())
+                .setMachineId(spec.getMachineId())
                 .setSlotCount(spec.getSlotCount())
                 .addAllReplicas(replicas)
                 .addAllRoutings(routingsByModel.values())

@@ -13,6 +13,7 @@ import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
 import com.dinvale.modelpool.core.routing.health.DigestProfile;
 import com.dinvale.modelpool.core.routing.health.Pace;
+import com.dinvale.modelpool.core.routing.overload.MachineLimiter;
 import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.selection.SlotReport;
 import com.dinvale.modelpool.core.routing.selection.Target;
@@ -40,6 +41,8 @@ final class Attempt<P> {
     private final long sentNanos;
     /** Fixed at the dispatch, so that the attempts of one stall cannot raise the limit for each other. */
     private final long sampleLimitNanos;
+
+    private final MachineLimiter.Permit permit;
 
     private long id;
     private long expectedStartNanos;
@@ -84,6 +87,7 @@ final class Attempt<P> {
         unproven = route.replicas.isUnproven(replica);
         session = route.getSession(replica);
         sentNanos = nowNanos;
+        permit = replica.machine.acquirePermit(route.claim, nowNanos);
         sampleLimitNanos = model.serviceTime.getSampleLimitNanos();
     }
 
@@ -114,6 +118,7 @@ final class Attempt<P> {
                 .setResultCreditBytes(call.getResultCreditBytes())
                 .setUnbatched(call.unbatched)
                 .setCaller(call.getBatchingCaller(replica))
+                .setSentNanos(sentNanos)
                 .setWaitingCount(call.queue.countCalls())
                 .setMaxWaitNanos(Math.min(target.maxWaitNanos(), lastStartNanos - sentNanos));
         id = session.sendDispatch(dispatch, inputs, lastStartNanos, deadlineNanos, this);
@@ -186,6 +191,7 @@ final class Attempt<P> {
     private void onResultReady(int resultBytes, long nowNanos) {
         setUnconfirmed(false);
         cancelTimeout();
+        permit.release();
         heldResultBytes = resultBytes;
         heldSinceNanos = nowNanos;
         if (!cancelled) {
@@ -326,6 +332,8 @@ final class Attempt<P> {
     }
 
     private void onSilence() {
+        // A paused worker must not hold the permits of its whole machine.
+        permit.release();
         recordPace(Pace.STALLED);
         replica.health.markSuspect();
         awaitCrashReport();
@@ -373,7 +381,9 @@ final class Attempt<P> {
         } else if (refused.getCause() == Refused.Cause.EXPIRED) {
             recordTimeout();
         }
-        recordPressure(refused.getCpuPressure(), 0, nowNanos);
+        if (refused.getRunNanos() == 0) {
+            permit.refundReserve();
+        }
         if (trial && refused.getRunNanos() > 0) {
             call.queue.admission.recordTrialTimeout(nowNanos);
         }
@@ -390,13 +400,6 @@ final class Attempt<P> {
                 busy ? new SlotReport(true, refused.getBacklog(), refused.getFreeInNanos()) : SlotReport.NONE,
                 nowNanos);
         call.onAttemptRefused(this, refused.getCause());
-    }
-
-    private void recordPressure(double pressure, long costNanos, long nowNanos) {
-        call.queue.admission.recordPressure(pressure, costNanos, nowNanos);
-        if (call.queue.admission.isCpuLimited()) {
-            route.statistics.recordCpuLimit();
-        }
     }
 
     /** A missed deadline is the version's fault unless the attempt mostly waited for a slot, or its worker stood still. */
@@ -417,13 +420,7 @@ final class Attempt<P> {
         model.cpuWait.addSample((double) completed.getCpuWaitNanos());
         long transitNanos = Math.max(
                 0, nowNanos - sentNanos - creditWaitNanos - completed.getQueueNanos() - completed.getServiceNanos());
-        // A worker cannot see how long a message has waited for its event loop. The limit keeps a slow network out.
-        long unseenWaitNanos = Math.min(transitNanos, 2 * completed.getCpuWaitNanos());
-        recordPressure(
-                completed.getCpuPressure()
-                        + (double) unseenWaitNanos / (double) model.getPolicy().getDeadlineNanos(),
-                costNanos * Math.max(1, model.getPolicy().getThreads()),
-                nowNanos);
+        permit.recordResponse(nowNanos - sentNanos - creditWaitNanos);
         endAttempt(new SlotReport(false, completed.getBacklog(), completed.getFreeInNanos()), nowNanos);
         if (completed.getStatus() == Completed.Status.OK) {
             long serviceNanos = completed.getServiceNanos();
@@ -508,13 +505,25 @@ final class Attempt<P> {
             route.statistics.endAttempt(running);
         }
         cancelTimeout();
+        permit.release();
         route.replicas.onAttemptEnded(target, call.criteria, report, nowNanos);
     }
 
     private void setTimeout(long timeoutNanos, Runnable task) {
         cancelTimeout();
         if (route.hedging && isPending()) {
-            timer = model.gateway.timeouts.schedule(timeoutNanos, task);
+            timer = model.gateway.timeouts.schedule(timeoutNanos, () -> extendTimeout(task));
+        }
+    }
+
+    /** Where most workers wait for a CPU, so do their replies, and a probe or a hedge would lengthen the wait. */
+    private void extendTimeout(Runnable task) {
+        long extensionNanos =
+                Math.min(model.estimateShortageNanos(), model.getPolicy().getDeadlineNanos() / 2);
+        if (extensionNanos > 0) {
+            timer = model.gateway.timeouts.schedule(extensionNanos, task);
+        } else {
+            task.run();
         }
     }
 

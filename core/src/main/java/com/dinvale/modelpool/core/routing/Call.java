@@ -81,7 +81,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         this.caller = caller;
         model = route.model;
         scheduler = model.gateway.scheduler;
-        criteria = route.replicas.createCriteria(digest);
+        criteria = route.replicas.createCriteria(digest, route.claim);
         queue = route.getQueue(digest);
         timeoutNanos = Math.clamp(caller.getTimeoutNanos(), 0, model.getPolicy().getDeadlineNanos());
     }

@@ -5,8 +5,8 @@ import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHO
 import com.dinvale.modelpool.api.CoalescingTimer;
 import com.dinvale.modelpool.core.routing.admission.CapacityAdmission;
 import com.dinvale.modelpool.core.routing.admission.LoadTracker;
-import com.dinvale.modelpool.core.routing.admission.Occupancy;
-import com.dinvale.modelpool.core.routing.admission.Refusals;
+import com.dinvale.modelpool.core.routing.overload.CpuClaim;
+import com.dinvale.modelpool.core.routing.overload.MachineLimiter;
 import com.dinvale.modelpool.core.routing.selection.ReplicaCriteria;
 import com.dinvale.modelpool.core.routing.selection.ReplicaSelector;
 import com.dinvale.modelpool.core.routing.selection.Target;
@@ -22,24 +22,23 @@ final class CallQueue<P> {
     final CapacityAdmission admission;
     private final ModelContext model;
     private final ReplicaSelector replicas;
+    private final CpuClaim claim;
+    private final ModelStatistics statistics;
     private final String digest;
     private final Set<Call<P>> waitingCalls = new LinkedHashSet<>();
     private final CoalescingTimer pollTimer;
     private boolean lacksCapacity;
 
     /** {@code digest} is empty for the serving versions. */
-    CallQueue(
-            ModelContext model,
-            String digest,
-            ReplicaSelector replicas,
-            LoadTracker loads,
-            Occupancy occupancy,
-            Refusals refusals) {
-        this.model = model;
+    CallQueue(ModelRoute<P> route, String digest, LoadTracker loads) {
+        model = route.model;
+        replicas = route.replicas;
+        claim = route.claim;
+        statistics = route.statistics;
         this.digest = digest;
-        this.replicas = replicas;
         this.loads = loads;
-        admission = new CapacityAdmission(model, digest, waitingCalls::size, replicas, loads, occupancy, refusals);
+        admission = new CapacityAdmission(
+                model, digest, waitingCalls::size, replicas, loads, route.occupancy, route.refusals, claim);
         pollTimer = new CoalescingTimer(model.gateway.scheduler, this::dispatchWaitingCalls);
     }
 
@@ -73,7 +72,13 @@ final class CallQueue<P> {
     /** Returns null if the call must wait, for a replica or because the workers' CPUs allow no further attempt. */
     @Nullable
     Target selectTarget(ReplicaCriteria criteria, long nowNanos) {
-        return admission.allowsAttempt(nowNanos) ? replicas.selectTarget(criteria, nowNanos) : null;
+        Target target = replicas.selectTarget(criteria, nowNanos);
+        MachineLimiter machine = criteria.takeLimitingMachine();
+        admission.setLimitingMachine(target == null ? machine : null);
+        if (admission.isCpuLimited()) {
+            statistics.recordCpuLimit();
+        }
+        return target;
     }
 
     /** Dispatches waiting calls, oldest first, but only into shallow queues: more replicas may be about to load. */
@@ -85,13 +90,13 @@ final class CallQueue<P> {
         int skippedCount = 0;
         lacksCapacity = false;
         for (var iterator = waitingCalls.iterator(); iterator.hasNext() && skippedCount < THRESHOLDS.minPoolCount(); ) {
-            if (!admission.allowsAttempt(nowNanos)) {
+            Call<P> call = iterator.next();
+            Target target = selectTarget(call.criteria, nowNanos);
+            if (admission.isCpuLimited()) {
+                admission.awaitTurn(nowNanos);
                 lacksCapacity = true;
                 break;
-            }
-            Call<P> call = iterator.next();
-            Target target = replicas.selectTarget(call.criteria, nowNanos);
-            if (target == null) {
+            } else if (target == null) {
                 skippedCount++;
                 lacksCapacity |= call.criteria.acceptsEveryReplica();
             } else if (target.waitNanos() + model.getExecutionNanos() > call.getRemainingNanos(nowNanos)

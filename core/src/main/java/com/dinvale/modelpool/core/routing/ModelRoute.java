@@ -16,6 +16,8 @@ import com.dinvale.modelpool.core.routing.admission.Occupancy;
 import com.dinvale.modelpool.core.routing.admission.Refusals;
 import com.dinvale.modelpool.core.routing.admission.RetryBudget;
 import com.dinvale.modelpool.core.routing.health.DigestProfile;
+import com.dinvale.modelpool.core.routing.overload.CpuClaim;
+import com.dinvale.modelpool.core.routing.overload.MachineLimiters;
 import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.selection.ReplicaSelector;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
@@ -38,6 +40,7 @@ final class ModelRoute<P> {
     final boolean hedging;
     final ModelStatistics statistics;
     final ReplicaSelector replicas;
+    final CpuClaim claim;
 
     final Occupancy occupancy;
     final Refusals refusals;
@@ -65,7 +68,8 @@ final class ModelRoute<P> {
             boolean hedging,
             DemandReporter demand,
             LoadTracker loads,
-            Occupancy occupancy) {}
+            Occupancy occupancy,
+            MachineLimiters machines) {}
 
     ModelRoute(Shared<P> shared, ModelPolicy policy) {
         Scheduler scheduler = shared.context.scheduler;
@@ -77,10 +81,11 @@ final class ModelRoute<P> {
         model = new ModelContext(shared.context, policy, this::countWaitingCalls);
         statistics = new ModelStatistics(model, shared.demand::markActive);
         replicas = new ReplicaSelector(model);
+        claim = new CpuClaim(model, this::dispatchWaitingCalls);
         poolLoads = shared.loads;
         occupancy = new Occupancy(shared.occupancy);
         refusals = new Refusals(model, host::isImpaired, host::isDegraded);
-        servingQueue = new CallQueue<>(model, "", replicas, new LoadTracker(scheduler, poolLoads), occupancy, refusals);
+        servingQueue = new CallQueue<>(this, "", new LoadTracker(scheduler, poolLoads));
         retryBudget = new RetryBudget(scheduler.getNanos());
         quarantine = new InputQuarantine(scheduler);
     }
@@ -134,13 +139,7 @@ final class ModelRoute<P> {
                 ? servingQueue
                 : queuesByDigest.computeIfAbsent(
                         digest,
-                        _ -> new CallQueue<>(
-                                model,
-                                digest,
-                                replicas,
-                                new LoadTracker(model.gateway.scheduler, poolLoads),
-                                occupancy,
-                                refusals));
+                        _ -> new CallQueue<>(this, digest, new LoadTracker(model.gateway.scheduler, poolLoads)));
     }
 
     /** Returns the trackers of the queues whose requests could go to a replica of {@code version}. */

@@ -15,6 +15,7 @@ import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.core.routing.admission.LoadTracker;
 import com.dinvale.modelpool.core.routing.admission.Occupancy;
 import com.dinvale.modelpool.core.routing.admission.Refusals;
+import com.dinvale.modelpool.core.routing.overload.MachineLimiters;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,7 +49,13 @@ public final class Router<P> {
         context = new RoutingContext(scheduler, random, options.gatewayId());
         DemandReporter demand = new DemandReporter(scheduler, host::reportDemand);
         shared = new ModelRoute.Shared<>(
-                context, host, options.hedging(), demand, new LoadTracker(scheduler, null), new Occupancy(null));
+                context,
+                host,
+                options.hedging(),
+                demand,
+                new LoadTracker(scheduler, null),
+                new Occupancy(null),
+                new MachineLimiters(context));
     }
 
     /** Starts admission, which may invoke callbacks of {@code caller}. Returns null if it has failed already. */

@@ -16,6 +16,8 @@ import com.dinvale.modelpool.core.WorkerClockListener;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import com.dinvale.modelpool.core.routing.admission.LoadTracker;
 import com.dinvale.modelpool.core.routing.health.ReplicaHealth;
+import com.dinvale.modelpool.core.routing.overload.MachineLimiter;
+import com.dinvale.modelpool.core.routing.overload.MachineLimiters;
 import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import com.dinvale.modelpool.core.routing.state.VersionRoles;
@@ -41,6 +43,11 @@ public final class WorkerConnection<P> {
     private List<LoadTracker> loadTrackers = List.of();
     private List<ReadyReplica> replicas = List.of();
     private @Nullable ReplicaTable table;
+    private final MachineLimiters machines;
+
+    /** Null until the first table. */
+    private @Nullable MachineLimiter machine;
+
     private WorkerClockListener clockListener = (_, _) -> false;
 
     /** The worker's clock can check the lease. Until then, its results could follow the end of the lease unnoticed. */
@@ -59,6 +66,7 @@ public final class WorkerConnection<P> {
         context = shared.context();
         host = shared.host();
         demand = shared.demand();
+        machines = shared.machines();
         session = new WorkerSession<>(context, channel, connections::size, this::onClosed);
         relay = new PolicyRelay(context, session);
         linkProbe =
@@ -75,6 +83,11 @@ public final class WorkerConnection<P> {
         if (table == null && message.hasReplicaTable()) {
             clockListener =
                     host.createClockListener(workerId, message.getReplicaTable().getStartNanos(), this::markRoutable);
+            String machineId = message.getReplicaTable().getMachineId();
+            machine = machines.addLink(machineId.isEmpty() ? workerId : machineId);
+        }
+        if (machine != null) {
+            machine.recordPressures(workerId, message, context.scheduler.getNanos());
         }
         if (clockListener.checkLease(message.getClockNanos(), session.measureRoundTripNanos(message))) {
             // Each worker that is first heard after the next renewal would end that lease too.
@@ -132,6 +145,9 @@ public final class WorkerConnection<P> {
             relay.checkTable(null);
             updateReplicas();
             session.close();
+            if (machine != null) {
+                machines.removeLink(machine);
+            }
         }
     }
 
@@ -197,7 +213,8 @@ public final class WorkerConnection<P> {
      * arrive in a surge, and a young collection copies what each one retains (journal/gateway-subsets.md).
      */
     ReplicaTable deduplicateTable(ReplicaTable received) {
-        ReplicaTable.Builder result = received.toBuilder().setWorkerId(workerId).clearReplicas();
+        ReplicaTable.Builder result =
+                received.toBuilder().setWorkerId(workerId).clearMachineId().clearReplicas();
         for (ReplicaStatus status : received.getReplicasList()) {
             ReplicaStatus.Builder shared = status.toBuilder();
             ModelRoute<P> route = routes.get(status.getModel());
@@ -283,7 +300,8 @@ public final class WorkerConnection<P> {
                     Objects.requireNonNull(table).getZone(),
                     RolloutRecords.getVersion(status),
                     slots,
-                    health);
+                    health,
+                    Objects.requireNonNull(machine));
         }
 
         @Override

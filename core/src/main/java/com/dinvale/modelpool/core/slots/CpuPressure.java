@@ -1,57 +1,120 @@
 package com.dinvale.modelpool.core.slots;
 
+import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
+import java.util.List;
 
 /**
  * How much a worker's requests suffer from waiting for a CPU. A request's pressure is that wait as a share of its slack,
  * which is its model's deadline less its own cost. Time in which a model blocks is cost, so it causes no pressure.
- * Gateways limit their attempts by the pressure that the replies report (journal/overload-control.md).
+ * Pressure that persists beside idle CPUs is a baseline, which less load would not remove, so it is subtracted.
+ * Gateways limit their attempts by the rest, which every message reports (journal/overload-control.md).
  */
 public final class CpuPressure {
+    public static final int PRIORITY_COUNT = SlotOrder.PRIORITY_COUNT;
+
     /** Above this, requests have begun to suffer, and the work of the lowest rank yields. */
     public static final double NOTICEABLE = 0.03;
 
-    /** How long a sample holds, unless its request took longer. */
-    private static final long SAMPLE_LIFETIME_NANOS = 250_000_000;
+    /** How long a sample holds, unless its request took longer; and the time between updates of the baselines. */
+    static final long INTERVAL_NANOS = 250_000_000;
 
-    /** A model that needs nearly its whole deadline must not shed all other work for the shortest wait. */
-    private static final int MIN_SLACK_DIVISOR = 4;
+    /** With less idle time than this, the CPUs are saturated. */
+    private static final double MIN_IDLE_SHARE = 0.05;
 
-    private static final int HARMLESS_SLACK_DIVISOR = 8;
+    /** A shorter delay is not worth a system call. */
+    private static final long MIN_LOOP_DELAY_NANOS = 2_000_000;
 
-    /** More periods than the process starts of a surge saturate the CPUs for. */
-    private static final int SUSTAINED_PERIOD_COUNT = 10;
+    private final Scheduler scheduler;
+    private final List<PriorityPressure> priorities =
+            List.of(new PriorityPressure(), new PriorityPressure(), new PriorityPressure());
+    private CpuMeter meter = CpuMeter.NONE;
 
-    /** By priority rank. Only the latest sample counts, so that a stall leaves no trace; gateways take medians. */
-    private final double[] pressures = new double[SlotOrder.PRIORITY_COUNT];
+    /** 0 unless the baselines are being measured. */
+    private int cpuCount;
 
-    private final long[] expiryNanos = new long[SlotOrder.PRIORITY_COUNT];
+    private long loopBusyNanos;
+    private long loopDelayNanos;
+    private long loopDelayExpiryNanos;
     private int sampleCount;
     private int delayedCount;
 
-    /** Rises in each period with a shortage and falls in each other one, between 0 and {@link #SUSTAINED_PERIOD_COUNT}. */
-    private int shortagePeriodCount;
-
-    void recordRequest(Priority priority, long deadlineNanos, ExecutionTime time, long nowNanos) {
-        long costNanos = time.cpuNanos() + time.blockedNanos();
-        long slackNanos = Math.max(1, Math.max(deadlineNanos - costNanos, deadlineNanos / MIN_SLACK_DIVISOR));
-        // Sharing a CPU slows all computation evenly, whereas a typical wait for a wake-up stands for far longer ones.
-        long harmlessNanos = Math.min(time.cpuNanos() / 2, slackNanos / HARMLESS_SLACK_DIVISOR);
-        int rank = SlotOrder.getPriorityRank(priority);
-        pressures[rank] = (double) Math.max(0, time.cpuWaitNanos() - harmlessNanos) / (double) slackNanos;
-        expiryNanos[rank] = nowNanos + Math.max(SAMPLE_LIFETIME_NANOS, costNanos + time.cpuWaitNanos());
-        sampleCount++;
-        // With long deadlines, the CPUs are saturated long before any request suffers.
-        delayedCount += pressures[rank] > NOTICEABLE || time.cpuWaitNanos() > costNanos / 2 ? 1 : 0;
+    CpuPressure(Scheduler scheduler) {
+        this.scheduler = scheduler;
     }
 
-    /** Returns the highest pressure among the requests of {@code priority} and those that outrank them. */
-    float getPressure(Priority priority, long nowNanos) {
-        double pressure = 0;
-        for (int rank = SlotOrder.getPriorityRank(priority); rank >= 0; rank--) {
-            pressure = Math.max(pressure, expiryNanos[rank] - nowNanos > 0 ? pressures[rank] : 0);
+    /** Returns 0 for the highest priority. */
+    public static int getPriorityIndex(Priority priority) {
+        return SlotOrder.getPriorityRank(priority);
+    }
+
+    public void setMeter(CpuMeter next) {
+        meter = next;
+    }
+
+    /** A dispatch has taken {@code delayNanos} longer than the fastest one to reach the event loop. */
+    void recordLoopDelay(long delayNanos, long nowNanos) {
+        long busyNanos = delayNanos > MIN_LOOP_DELAY_NANOS ? meter.readLoopBusyNanos() : loopBusyNanos;
+        // A delay in which the loop was idle is the network's.
+        loopDelayNanos = Math.min(delayNanos, loopDelayNanos + Math.max(0, busyNanos - loopBusyNanos));
+        loopBusyNanos = busyNanos;
+        loopDelayExpiryNanos = nowNanos + INTERVAL_NANOS;
+    }
+
+    void recordRequest(Priority priority, long deadlineNanos, ExecutionTime time, long queueNanos, long nowNanos) {
+        double pressure = priorities
+                .get(getPriorityIndex(priority))
+                .recordRequest(deadlineNanos, time, queueNanos, priority != Priority.BULK, nowNanos);
+        sampleCount++;
+        // With long deadlines, the CPUs are saturated long before any request suffers.
+        delayedCount +=
+                pressure > NOTICEABLE || 2 * time.cpuWaitNanos() > time.cpuNanos() + time.blockedNanos() ? 1 : 0;
+    }
+
+    /** Adds the pressure of each priority for which something recent shows it. */
+    void reportPressures(WorkerMessage.Builder message, long nowNanos) {
+        long delayNanos = loopDelayExpiryNanos - nowNanos > 0 ? loopDelayNanos : 0;
+        for (int index = 0; index < PRIORITY_COUNT; index++) {
+            PriorityPressure priority = priorities.get(index);
+            double pressure = priority.measurePressure(delayNanos, nowNanos);
+            if (pressure < 0) {
+                continue;
+            }
+            if (cpuCount == 0 && pressure > NOTICEABLE) {
+                startInterval();
+            }
+            if (cpuCount > 0) {
+                priority.addIntervalSample(pressure);
+            }
+            switch (index) {
+                case 0 -> message.setCriticalPressure(priority.subtractBaseline(pressure));
+                case 1 -> message.setStandardPressure(priority.subtractBaseline(pressure));
+                default -> message.setBulkPressure(priority.subtractBaseline(pressure));
+            }
         }
-        return (float) pressure;
+        message.setCpuCount(cpuCount);
+    }
+
+    private void startInterval() {
+        cpuCount = meter.countCpus();
+        scheduler.schedule(INTERVAL_NANOS, this::endInterval);
+    }
+
+    private void endInterval() {
+        boolean pressured = false;
+        for (PriorityPressure priority : priorities) {
+            pressured |= priority.endInterval();
+        }
+        if (pressured) {
+            // The first idle share covers the time before its interval too, but has no effect without a previous mean.
+            boolean idle = meter.measureIdleShare() > MIN_IDLE_SHARE;
+            priorities.forEach(priority -> priority.updateBaseline(idle));
+            startInterval();
+        } else {
+            priorities.forEach(PriorityPressure::clearBaseline);
+            cpuCount = 0;
+        }
     }
 
     /** Returns whether most requests since the previous call have waited for a CPU, so that more work would gain nothing. */
@@ -60,15 +123,5 @@ public final class CpuPressure {
         sampleCount = 0;
         delayedCount = 0;
         return shortage;
-    }
-
-    /**
-     * Ends a period, and returns whether it had a shortage that has lasted. Loads cause short ones themselves, and delaying
-     * the remaining loads for those would only delay the capacity that they add.
-     */
-    public boolean takeSustainedShortage() {
-        boolean shortage = takeShortage();
-        shortagePeriodCount = Math.clamp(shortagePeriodCount + (shortage ? 1 : -1), 0, SUSTAINED_PERIOD_COUNT);
-        return shortage && shortagePeriodCount == SUSTAINED_PERIOD_COUNT;
     }
 }

@@ -41,8 +41,8 @@ public final class DispatchEndpoint<P> {
     private final List<Session> sessions = new ArrayList<>();
     private final Map<Refused.Cause, AtomicLong> refusalCounts = createCounters(Refused.Cause.class);
     private final Map<Completed.Status, AtomicLong> completionCounts = createCounters(Completed.Status.class);
-    private final CpuPressure cpuPressure = new CpuPressure();
     private final HeldResults heldResults = new HeldResults();
+    private final CpuPressure cpuPressure;
     private ReplicaTable table = ReplicaTable.getDefaultInstance();
     private boolean hasLeader;
     private long totalServiceNanos;
@@ -57,6 +57,7 @@ public final class DispatchEndpoint<P> {
             Consumer<PolicyExcerpt> policyRelay) {
         this.scheduler = scheduler;
         startNanos = scheduler.getNanos();
+        cpuPressure = new CpuPressure(scheduler);
         this.slots = slots;
         this.payloads = payloads;
         this.policy = policy;
@@ -157,6 +158,7 @@ public final class DispatchEndpoint<P> {
     public final class Session {
         private final GatewayOutput<P> output;
         private final Map<Long, SessionAttempt> attempts = new LinkedHashMap<>();
+        private final TransitMeter transit = new TransitMeter();
         private long channelId;
         private long sentRevision;
         private boolean closed;
@@ -203,6 +205,12 @@ public final class DispatchEndpoint<P> {
             if (attempts.containsKey(dispatch.getAttemptId())) {
                 payloads.release(input);
                 throw new IllegalArgumentException("attempt_id " + dispatch.getAttemptId() + " is already in use");
+            }
+            if (dispatch.getSentNanos() != 0) {
+                long nowNanos = scheduler.getNanos();
+                cpuPressure.recordLoopDelay(
+                        transit.measureDelayNanos(dispatch.getSentNanos(), payloads.getByteCount(input), nowNanos),
+                        nowNanos);
             }
             boolean approved = isApproved(dispatch);
             SlotReplica<P> replica = slots.findAcceptingReplica(
@@ -286,7 +294,9 @@ public final class DispatchEndpoint<P> {
 
         private void sendMessage(WorkerMessage.Builder message, @Nullable P payload) {
             if (!closed) {
-                output.send(message.setClockNanos(scheduler.getNanos()).build(), payload);
+                long nowNanos = scheduler.getNanos();
+                cpuPressure.reportPressures(message, nowNanos);
+                output.send(message.setClockNanos(nowNanos).build(), payload);
             } else if (payload != null) {
                 payloads.release(payload);
             }
@@ -331,7 +341,6 @@ public final class DispatchEndpoint<P> {
                         Refused.newBuilder()
                                 .setCause(cause)
                                 .setFreeInNanos(freeInNanos)
-                                .setCpuPressure(cpuPressure.getPressure(replica.priority, scheduler.getNanos()))
                                 .setForeignWaitingCount(replica.gatewayQueues.countForeignRequests(
                                         getGatewayKey(), scheduler.getNanos()))
                                 .setBacklog(slots.getEstimator().countBacklog(replica))
@@ -343,7 +352,12 @@ public final class DispatchEndpoint<P> {
                 ModelPolicy model = policy.get().findModel(dispatch.getModel());
                 // A stopped attempt counts too: in the worst shortage, no other kind is left.
                 if (model != null && !time.equals(ExecutionTime.NONE)) {
-                    cpuPressure.recordRequest(replica.priority, model.getDeadlineNanos(), time, scheduler.getNanos());
+                    cpuPressure.recordRequest(
+                            replica.priority,
+                            model.getDeadlineNanos(),
+                            time,
+                            Objects.requireNonNull(batch).startNanos - arrivalNanos,
+                            scheduler.getNanos());
                 }
                 sendCompleted(
                         Completed.newBuilder()
@@ -391,7 +405,6 @@ public final class DispatchEndpoint<P> {
                                         .setBatchSize(getReportedBatchSize())
                                         .setQueueNanos(queueNanos)
                                         .setPreemptedNanos(preemptedNanos)
-                                        .setCpuPressure(cpuPressure.getPressure(replica.priority, scheduler.getNanos()))
                                         .setCpuNanos(getProgressNanos())
                                         .setBacklog(slots.getEstimator().countBacklog(replica))
                                         .setFreeInNanos(slots.getEstimator().estimateWaitNanos(replica, true))),

@@ -99,6 +99,7 @@ class PlannerDemandTest {
     void workersThatAreShortOfCpuLoadOnlyReservesAndFirstReplicas() {
         startPool(10, 3, createModel("surging", Priority.BULK).setReserveReplicas(1));
         pool.workersById.values().forEach(worker -> worker.setShortOfCpu(true));
+        pool.cpuLimited = true;
         pool.advanceSeconds(1);
 
         pool.ratesByModel.put("surging", 100.0);
@@ -111,9 +112,14 @@ class PlannerDemandTest {
         assertThat(pool.listHolders("reserved")).hasSize(2);
         assertThat(pool.listHolders("cold")).hasSize(1);
 
-        pool.workersById.values().forEach(worker -> worker.setShortOfCpu(false));
+        // A model that the gateways do not limit lacks slots, and not CPU time.
+        pool.cpuLimited = false;
         pool.advanceSeconds(10);
         assertThat(pool.listHolders("surging")).hasSizeGreaterThan(4);
+        assertThat(pool.listHolders("reserved")).hasSize(2);
+
+        pool.workersById.values().forEach(worker -> worker.setShortOfCpu(false));
+        pool.advanceSeconds(10);
         assertThat(pool.listHolders("reserved")).hasSize(5);
     }
 

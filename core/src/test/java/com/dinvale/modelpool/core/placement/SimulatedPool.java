@@ -90,6 +90,9 @@ final class SimulatedPool {
     Planner planner;
     long loadNanos = 3_050_000_000L;
     boolean storeDown;
+    /** Whether those reports say that the gateways limit the attempts for lack of CPU time. */
+    boolean cpuLimited;
+
     /** Whether the reports of {@link #ratesByModel} reach the leader. */
     boolean demandReported = true;
     /** Of the gateways that are added later. */
@@ -395,8 +398,10 @@ final class SimulatedPool {
             int count = drawPoisson(rate * REPORT_NANOS / 1e9 / GATEWAY_COUNT);
             ModelPolicy model = policy.findModel(name);
             if (count > 0 && model != null) {
-                ModelDemand.Builder demand =
-                        ModelDemand.newBuilder().setModel(name).setOfferedCount(count);
+                ModelDemand.Builder demand = ModelDemand.newBuilder()
+                        .setModel(name)
+                        .setOfferedCount(count)
+                        .setCpuLimited(cpuLimited);
                 if (model.getApprovedCount() > 1 || model.getRollout().hasStable() || invalidRatio > 0) {
                     addOutcomes(demand);
                 }

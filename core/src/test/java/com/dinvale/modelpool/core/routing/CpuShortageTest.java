@@ -46,7 +46,7 @@ class CpuShortageTest {
             addModel("standard", Priority.STANDARD, 1000, 1);
             addModel("bulk", Priority.BULK, 2000, 1);
             for (int index = 0; index < workerCount; index++) {
-                VirtualPool.Worker worker = pool.addWorker(96 / workerCount);
+                VirtualPool.Worker worker = pool.addWorker(96 / workerCount, "host");
                 worker.chargeMessages(processors, MESSAGE_NANOS);
                 worker.addReplica("critical", 24 / workerCount, 0, () -> 30 * MILLISECOND);
                 worker.addReplica("standard", 0, 1.0 / workerCount, () -> 5 * MILLISECOND);

@@ -24,8 +24,9 @@ class SharedProcessorsTest {
 
     private SharedProcessors addHost(int workerCount, int processorCount) {
         SharedProcessors processors = new SharedProcessors(pool.clock, processorCount);
+        String machineId = "host-" + pool.workers.size();
         for (int index = 0; index < workerCount; index++) {
-            pool.addWorker(2).addReplica("model", 1, 0, () -> 30 * MILLISECOND).processors = processors;
+            pool.addWorker(2, machineId).addReplica("model", 1, 0, () -> 30 * MILLISECOND).processors = processors;
         }
         pool.setReserveSlots("model", pool.workers.size());
         pool.clock.advanceBy(MILLISECOND);

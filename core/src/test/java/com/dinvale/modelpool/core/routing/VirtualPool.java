@@ -19,6 +19,7 @@ import com.dinvale.modelpool.api.proto.ReplicaTable;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.core.quota.TokenCallback;
+import com.dinvale.modelpool.core.slots.CpuMeter;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
 import com.dinvale.modelpool.core.slots.ExecutionTime;
 import com.dinvale.modelpool.core.slots.Payloads;
@@ -102,7 +103,13 @@ final class VirtualPool {
     }
 
     Worker addWorker(int slotCount) {
+        return addWorker(slotCount, "");
+    }
+
+    Worker addWorker(int slotCount, String machineId) {
         Worker worker = new Worker("worker-" + workers.size(), slotCount);
+        worker.table.setMachineId(machineId);
+        worker.publishTable();
         workers.add(worker);
         gateways.forEach(gateway -> worker.links.add(new Link(gateway, worker)));
         return worker;
@@ -373,6 +380,7 @@ final class VirtualPool {
         private @Nullable SharedProcessors loopProcessors;
 
         private long messageNanos;
+        private long loopBusyNanos;
         private final Queue<Runnable> loopTasks = new ArrayDeque<>();
 
         Worker(String id, int slotCount) {
@@ -427,6 +435,12 @@ final class VirtualPool {
         void chargeMessages(SharedProcessors processors, long nanos) {
             loopProcessors = processors;
             messageNanos = nanos;
+            endpoint.getCpuPressure().setMeter(new CpuMeter() {
+                @Override
+                public long readLoopBusyNanos() {
+                    return loopBusyNanos;
+                }
+            });
         }
 
         @Override
@@ -439,7 +453,8 @@ final class VirtualPool {
         }
 
         private void startLoopTask(SharedProcessors processors) {
-            processors.startExecution(SharedProcessors.CRITICAL_WEIGHT, 0, messageNanos, _ -> {
+            processors.startExecution(SharedProcessors.CRITICAL_WEIGHT, 0, messageNanos, time -> {
+                loopBusyNanos += time.cpuNanos() + time.cpuWaitNanos();
                 runUnlessPaused(loopTasks.element());
                 loopTasks.remove();
                 if (!loopTasks.isEmpty()) {

@@ -84,9 +84,11 @@ public final class DemandRules {
         WorkerSearch search = new WorkerSearch(state, request, 0);
         boolean covered = search.placeReplicas(shortfall, Integer.MAX_VALUE).isCovered();
         if (!covered && loadLimit > 0) {
-            // Where requests wait for a CPU, a further replica adds no capacity, and its load takes some.
-            boolean cold = state.getReplicas(model).isEmpty();
-            search = new WorkerSearch(state, request, loadLimit, worker -> cold || !worker.isShortOfCpu());
+            // Where the model's requests already wait for a CPU, a further replica adds no capacity, and its load takes
+            // some.
+            boolean limited = model.getSlots().isCpuLimited(state.getNanos())
+                    && !state.getReplicas(model).isEmpty();
+            search = new WorkerSearch(state, request, loadLimit, worker -> !(limited && worker.isShortOfCpu()));
             covered = search.placeReplicas(shortfall, Integer.MAX_VALUE).isCovered();
         }
         // A queued model at the head of the queue stays there until a replica can be evicted.

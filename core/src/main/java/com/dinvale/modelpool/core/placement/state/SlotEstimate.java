@@ -31,11 +31,13 @@ public final class SlotEstimate {
     private long offeredCount;
     private long shortfallCount;
     private boolean shortfallSeen;
+    private long cpuLimitedUntilNanos;
 
     SlotEstimate(long nowNanos) {
         serviceSampleNanos = nowNanos;
         periodStartNanos = nowNanos;
         correctionNanos = nowNanos;
+        cpuLimitedUntilNanos = nowNanos;
     }
 
     /** Square-root staffing: the headroom that keeps queueing rare shrinks, relative to the load, as the load grows. */
@@ -94,6 +96,11 @@ public final class SlotEstimate {
         return meanReplicaSlots;
     }
 
+    /** Whether gateways have just held back the model's requests for lack of CPU time, although it had slots for them. */
+    public boolean isCpuLimited(long nowNanos) {
+        return cpuLimitedUntilNanos - nowNanos > 0;
+    }
+
     public boolean isBelowTarget() {
         return suppliedSlots < getRequiredSlots();
     }
@@ -102,9 +109,8 @@ public final class SlotEstimate {
     void recordDemand(ModelDemand demand, long nowNanos) {
         serviceTimes.addSamples(demand.getServiceMicrosList());
         offeredCount += demand.getOfferedCount();
-        // No replica makes up for a lack of CPU time.
-        shortfallCount +=
-                demand.getCpuLimited() ? 0 : (long) demand.getCapacityRefusalCount() + demand.getFallbackCount();
+        cpuLimitedUntilNanos = demand.getCpuLimited() ? nowNanos + SECOND / 4 : cpuLimitedUntilNanos;
+        shortfallCount += (long) demand.getCapacityRefusalCount() + demand.getFallbackCount();
         if (demand.getServiceNanos() > 0) {
             double seconds = Math.min(1, (double) (nowNanos - serviceSampleNanos) / SECOND);
             long differenceNanos =

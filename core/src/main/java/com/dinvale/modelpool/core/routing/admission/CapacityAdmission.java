@@ -7,6 +7,8 @@ import com.dinvale.modelpool.api.Durations;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.core.routing.overload.CpuClaim;
+import com.dinvale.modelpool.core.routing.overload.MachineLimiter;
 import com.dinvale.modelpool.core.routing.selection.ReplicaCriteria;
 import com.dinvale.modelpool.core.routing.selection.ReplicaSelector;
 import com.dinvale.modelpool.core.routing.selection.Target;
@@ -33,7 +35,11 @@ public final class CapacityAdmission {
     private final ArrivalDispersion arrivals = new ArrivalDispersion();
 
     private final TrialBudget trials;
-    private final ConcurrencyLimit concurrency;
+    private final CpuClaim claim;
+
+    /** Null unless the last selection has found no replica, and has passed over this machine for lack of CPU time. */
+    private @Nullable MachineLimiter limitingMachine;
+
     private boolean backedUp;
     private long backedUpSinceNanos;
 
@@ -64,7 +70,8 @@ public final class CapacityAdmission {
             ReplicaSelector replicas,
             LoadTracker loads,
             Occupancy occupancy,
-            Refusals refusals) {
+            Refusals refusals,
+            CpuClaim claim) {
         this.model = model;
         this.queueDigest = queueDigest;
         this.waitingCount = waitingCount;
@@ -73,7 +80,7 @@ public final class CapacityAdmission {
         this.occupancy = occupancy;
         this.refusals = refusals;
         trials = new TrialBudget(model);
-        concurrency = new ConcurrencyLimit(model);
+        this.claim = claim;
         measuredNanos = model.gateway.scheduler.getNanos() - THRESHOLDS.recheckNanos();
         claimedNanos = measuredNanos;
         congestedNanos = measuredNanos;
@@ -104,11 +111,11 @@ public final class CapacityAdmission {
             // Without a token, a request must not build up a queue in front of those that have one.
             return target != null && target.queuePosition() <= 1 ? null : refusals.createQuotaRefusal(executionNanos);
         }
+        if (limitingMachine != null) {
+            return checkCpuWait(limitingMachine, remainingNanos - executionNanos, nowNanos);
+        }
         boolean shallow = replicas.isShallow(target);
-        long waitNanos = target != null
-                ? target.waitNanos()
-                : Math.max(
-                        estimateGatewayWaitNanos(nowNanos), concurrency.estimateWaitNanos(waitingCount.getAsInt() + 1));
+        long waitNanos = target != null ? target.waitNanos() : estimateGatewayWaitNanos(nowNanos);
         congestedNanos = waitNanos > executionNanos ? nowNanos : congestedNanos;
         // However many requests it holds, a backlog that short delays none of them noticeably.
         boolean negligible =
@@ -119,30 +126,39 @@ public final class CapacityAdmission {
         if ((!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * THRESHOLDS.maxWaitShare()))
                 || (overloaded && !shallow && !negligible)) {
             lastRefusalNanos = nowNanos;
-            return refuse("has " + replicas.countReplicas(queueDigest) + " ready replicas, "
-                    + (isCpuLimited() ? "whose workers lack CPU time" : "all busy") + "; the expected wait is "
-                    + formatMillis(waitNanos));
+            return refuse("has " + replicas.countReplicas(queueDigest)
+                    + " ready replicas, all busy; the expected wait is " + formatMillis(waitNanos));
         }
         return null;
     }
 
-    /** Whether the workers' CPUs allow a further attempt. */
-    public boolean allowsAttempt(long nowNanos) {
-        return !isCpuLimited() || concurrency.allowsAttempt(replicas.countInFlight(queueDigest), nowNanos);
+    /** The limit of a lower rank may yet fall several times over, so its queue gets less of the slack. */
+    private @Nullable Failure checkCpuWait(MachineLimiter machine, long slackNanos, long nowNanos) {
+        congestedNanos = nowNanos;
+        return machine.estimateWaitNanos(claim, waitingCount.getAsInt() + 1, nowNanos)
+                        > slackNanos / (model.isCritical() ? 2 : 8)
+                ? refuse("has " + replicas.countReplicas(queueDigest) + " ready replicas, whose workers lack CPU time")
+                : null;
+    }
+
+    public void setLimitingMachine(@Nullable MachineLimiter machine) {
+        limitingMachine = machine;
+    }
+
+    public boolean isCpuLimited() {
+        return limitingMachine != null;
+    }
+
+    /** Makes the machine that limits the waiting calls dispatch them when it has room. */
+    public void awaitTurn(long nowNanos) {
+        if (limitingMachine != null) {
+            limitingMachine.awaitTurn(claim, nowNanos);
+        }
     }
 
     /** Returns 0 if there is none. */
     public int getConcurrencyLimit() {
-        return concurrency.getLimit();
-    }
-
-    public boolean isCpuLimited() {
-        return concurrency.isActive();
-    }
-
-    /** Takes the CPU pressure and the cost from the reply to an attempt, before that attempt ends. */
-    public void recordPressure(double pressure, long costNanos, long nowNanos) {
-        concurrency.recordReply(pressure, costNanos, replicas.countInFlight(queueDigest), nowNanos);
+        return limitingMachine == null ? 0 : limitingMachine.getLimit(claim);
     }
 
     /** Whether a request since {@code sinceNanos} has had to expect a wait of more than one execution. */
@@ -234,7 +250,6 @@ public final class CapacityAdmission {
     /** Whether loads that fit the model's deadline are adding substantially to its replicas, or have just done so. */
     private boolean expectsCapacity(long nowNanos) {
         return !model.isCritical()
-                && !isCpuLimited()
                 && loads.isAddingCapacity(
                         replicas.countReplicas(queueDigest) / THRESHOLDS.scaleOutDivisor(),
                         model.getPolicy().getDeadlineNanos(),

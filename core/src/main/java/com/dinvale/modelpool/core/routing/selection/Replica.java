@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.routing.health.ReplicaHealth;
+import com.dinvale.modelpool.core.routing.overload.MachineLimiter;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 import com.google.protobuf.ByteString;
 
@@ -43,6 +44,7 @@ public final class Replica {
 
     public final Slots slots;
     public final ReplicaHealth health;
+    public final MachineLimiter machine;
 
     /** By slot index: attempts that the worker has not answered, also those whose call has ended. */
     private final int[] attemptCounts;
@@ -56,7 +58,8 @@ public final class Replica {
             String zone,
             ReplicaVersion version,
             Slots slots,
-            ReplicaHealth health) {
+            ReplicaHealth health,
+            MachineLimiter machine) {
         this.model = model;
         this.workerId = workerId;
         this.zone = zone;
@@ -67,6 +70,7 @@ public final class Replica {
         encodedRuntime = ByteString.copyFromUtf8(version.getRuntime());
         this.slots = slots;
         this.health = health;
+        this.machine = machine;
         attemptCounts = new int[Math.max(1, slots.exclusiveCount + slots.sharedCount)];
         backoffEndNanos = model.gateway.scheduler.getNanos();
     }

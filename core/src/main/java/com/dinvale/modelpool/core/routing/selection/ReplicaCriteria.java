@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.core.routing.selection;
 
+import com.dinvale.modelpool.core.routing.overload.CpuClaim;
+import com.dinvale.modelpool.core.routing.overload.MachineLimiter;
 import com.dinvale.modelpool.core.routing.state.VersionRoles;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,13 +16,16 @@ public final class ReplicaCriteria {
     final VersionRoles.Role share;
 
     private final List<String> usedWorkerIds = new ArrayList<>(0);
+    private final CpuClaim claim;
+    private @Nullable MachineLimiter limitingMachine;
     private boolean exclusiveOnly;
     private @Nullable Replica failedReplica;
     private boolean triedUnproven;
     private int refusalCount;
     private int executionCount = 1;
 
-    ReplicaCriteria(String digest, VersionRoles.Role share) {
+    ReplicaCriteria(String digest, VersionRoles.Role share, CpuClaim claim) {
+        this.claim = claim;
         this.digest = digest;
         this.share = share;
     }
@@ -81,6 +86,23 @@ public final class ReplicaCriteria {
                 && replica != failedReplica
                 && (digest.isEmpty() || digest.equals(replica.digest))
                 && (!exclusiveOnly || replica.slots.exclusiveCount() > 0)
-                && !usedWorkerIds.contains(replica.workerId);
+                && !usedWorkerIds.contains(replica.workerId)
+                && acceptsMachine(replica.machine, nowNanos);
+    }
+
+    private boolean acceptsMachine(MachineLimiter machine, long nowNanos) {
+        if (machine == limitingMachine) {
+            return false;
+        }
+        boolean allowed = machine.allowsAttempt(claim, nowNanos);
+        limitingMachine = allowed ? limitingMachine : machine;
+        return allowed;
+    }
+
+    /** Ends a selection. Returns a machine that it has passed over for lack of CPU time, if there was one. */
+    public @Nullable MachineLimiter takeLimitingMachine() {
+        MachineLimiter machine = limitingMachine;
+        limitingMachine = null;
+        return machine;
     }
 }

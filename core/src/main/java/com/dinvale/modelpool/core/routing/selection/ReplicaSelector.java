@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHO
 
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.core.routing.overload.CpuClaim;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import com.dinvale.modelpool.core.routing.state.VersionRoles;
@@ -237,7 +238,7 @@ public final class ReplicaSelector {
     }
 
     /** Creates the criteria of a request for {@code digest}, or for the serving versions if it is empty. */
-    public ReplicaCriteria createCriteria(String digest) {
+    public ReplicaCriteria createCriteria(String digest, CpuClaim claim) {
         double heldShare = model.getPolicy().getCanaryPercent() / 100;
         double trialShare = 0;
         for (Group group : groups.values()) {
@@ -253,7 +254,7 @@ public final class ReplicaSelector {
             }
         }
         return new ReplicaCriteria(
-                digest, drawShare(heldShare) ? Role.HELD : drawShare(trialShare) ? Role.TRIAL : Role.SERVING);
+                digest, drawShare(heldShare) ? Role.HELD : drawShare(trialShare) ? Role.TRIAL : Role.SERVING, claim);
     }
 
     private boolean drawShare(double share) {

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import com.dinvale.modelpool.core.slots.CpuPressure;
 import java.util.function.IntSupplier;
 
 /** One model's policy and measurements at one gateway, and the timeouts that follow from them. */
@@ -84,6 +85,17 @@ public final class ModelContext {
         return policy.getPriority() == Priority.CRITICAL;
     }
 
+    /** Returns 0 for the highest priority. */
+    public int getPriorityIndex() {
+        return CpuPressure.getPriorityIndex(policy.getPriority());
+    }
+
+    /** Returns how much time an attempt may lose to a shortage of CPU time that most workers have. */
+    public long estimateShortageNanos() {
+        double pressure = gateway.cpuPressures.get(getPriorityIndex()).getLowerTercile();
+        return (long) (THRESHOLDS.cpuWaitFactor() * pressure * (double) policy.getDeadlineNanos() / 4);
+    }
+
     public boolean isApproved(String digest) {
         return gateway.getPolicy().findApproval(name, digest) != null;
     }
@@ -127,6 +139,11 @@ public final class ModelContext {
 
     public boolean isStarved(long nowNanos) {
         return starvedUntilNanos - nowNanos > 0;
+    }
+
+    /** Returns the mean slot time of a request without its wait for a CPU. */
+    public long getCostNanos() {
+        return (cost.getMeanNanos() == 0 ? serviceTime : cost).getMeanNanos() * Math.max(1, policy.getThreads());
     }
 
     /** Returns the mean time from an attempt's start to its end, preemption included; 0 if it is unknown. */

@@ -19,6 +19,11 @@ public final class RecentMedian {
         nextIndex = (nextIndex + 1) % SAMPLE_COUNT;
     }
 
+    /** Returns the value that two thirds of the samples reach. */
+    public double getLowerTercile() {
+        return sortedSamples[SAMPLE_COUNT / 3];
+    }
+
     public double getMedian() {
         return sortedSamples[SAMPLE_COUNT / 2];
     }

@@ -20,6 +20,9 @@ public final class RoutingContext {
     /** From a dispatch to its start notice, and the transit time of a result. */
     public final DurationEstimator roundTrip = new DurationEstimator();
 
+    /** By priority index: the CPU pressure in the messages of all workers. */
+    public final List<RecentMedian> cpuPressures = List.of(new RecentMedian(), new RecentMedian(), new RecentMedian());
+
     /** For the timeouts of replies, which may be unread in a socket after this gateway has been paused. */
     public final Scheduler timeouts;
 

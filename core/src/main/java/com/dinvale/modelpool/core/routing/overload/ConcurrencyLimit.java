@@ -1,0 +1,83 @@
+package com.dinvale.modelpool.core.routing.overload;
+
+import com.dinvale.modelpool.core.routing.state.DurationEstimator;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * Limits one gateway's attempts of one rank on one machine. The limit falls while the pressure is above the rank's
+ * target, and rises while it is below. Without pressure there is no limit.
+ */
+final class ConcurrencyLimit {
+    /** In one period, the logarithm of the limit changes by this times the error. */
+    private static final double GAIN = 0.5;
+
+    /** The error of a pressure far below the target, as when the CPUs have returned. */
+    private static final double MAX_ERROR = 3;
+
+    /** The models whose calls wait for this limit. They take turns. */
+    final SequencedSet<CpuClaim> waitingClaims = new LinkedHashSet<>();
+
+    final DurationEstimator responseTime = new DurationEstimator();
+    final double target;
+    int inFlightCount;
+
+    /** This many attempts are allowed at any pressure. */
+    double floor = 1;
+
+    /** The part of the last period in which no higher rank had waiting calls. */
+    double openShare = 1;
+
+    private double limit = Double.POSITIVE_INFINITY;
+
+    /** The growth that the limit has missed because the attempts used less than half of it, as a logarithm. */
+    private double unusedGrowth;
+
+    ConcurrencyLimit(double target) {
+        this.target = target;
+    }
+
+    boolean isActive() {
+        return limit != Double.POSITIVE_INFINITY;
+    }
+
+    /** Returns 0 if there is none. */
+    int getLimit() {
+        return isActive() ? (int) Math.max(floor, limit) : 0;
+    }
+
+    boolean hasRoom() {
+        return inFlightCount + 1 <= Math.max(floor, limit);
+    }
+
+    void removeLimit() {
+        limit = Double.POSITIVE_INFINITY;
+        openShare = 1;
+    }
+
+    /** Returns how long it takes until {@code attemptCount} more attempts have been sent. */
+    double estimateWaitNanos(double attemptCount, long defaultResponseNanos) {
+        long responseNanos = responseTime.getMeanNanos() == 0 ? defaultResponseNanos : responseTime.getMeanNanos();
+        double queueNanos = isActive()
+                ? Math.max(0, inFlightCount + attemptCount - getLimit()) * (double) responseNanos / getLimit()
+                : 0;
+        return (queueNanos + (1 - openShare) * (double) responseNanos) / (openShare * openShare);
+    }
+
+    /** {@code pressure} has held for {@code periods}. */
+    void applyPressure(double pressure, double periods) {
+        if (pressure > target) {
+            // Further below the attempts in flight, it would shed no sooner, and would only take longer to recover.
+            double minLimit = Math.clamp(inFlightCount / 2.0, 1, limit);
+            double step = GAIN * (1 - pressure / target) * periods;
+            limit = Math.max(minLimit, (isActive() ? limit : inFlightCount + 1) * Math.exp(step));
+            unusedGrowth = 0;
+        } else if (isActive()) {
+            double step = GAIN * Math.min(MAX_ERROR, Math.log(target / pressure)) * periods;
+            boolean used = 2 * (inFlightCount + waitingClaims.size()) >= limit;
+            unusedGrowth = used ? 0 : unusedGrowth + step;
+            // The added part makes the limits of competing gateways converge.
+            limit = used ? (limit + step) * Math.exp(step) : unusedGrowth > 2 ? Double.POSITIVE_INFINITY : limit;
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package com.dinvale.modelpool.core.routing.overload;
+
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.SECOND;
+
+import com.dinvale.modelpool.core.routing.state.ModelContext;
+
+/** What one model may claim of the workers' CPU time through one gateway: its priority, and the unused part of its reserve. */
+public final class CpuClaim {
+    /** An unused reserve accumulates for this long, so that a burst of requests is within it. */
+    private static final long CREDIT_WINDOW_NANOS = 2 * SECOND;
+
+    final ModelContext model;
+    final Runnable dispatchWaitingCalls;
+
+    /** Slot time; negative after an attempt that has cost more than was left. */
+    private double creditNanos = Double.POSITIVE_INFINITY;
+
+    private long creditUpdateNanos;
+
+    public CpuClaim(ModelContext model, Runnable dispatchWaitingCalls) {
+        this.model = model;
+        this.dispatchWaitingCalls = dispatchWaitingCalls;
+        creditUpdateNanos = model.gateway.scheduler.getNanos();
+    }
+
+    private double getReserveSlots() {
+        return model.getPolicy().getReserveSlots() / model.gateway.getGatewayCount();
+    }
+
+    private double updateCredit(long nowNanos) {
+        double slots = getReserveSlots();
+        creditNanos =
+                Math.min(creditNanos + slots * (double) (nowNanos - creditUpdateNanos), slots * CREDIT_WINDOW_NANOS);
+        creditUpdateNanos = nowNanos;
+        return creditNanos;
+    }
+
+    boolean isWithinReserve(long nowNanos) {
+        return updateCredit(nowNanos) > 0;
+    }
+
+    void chargeReserve(long costNanos) {
+        creditNanos -= (double) costNanos;
+    }
+
+    /** Returns how long the reserve needs to cover the last of {@code callCount} calls; infinite without a reserve. */
+    double estimateCreditWaitNanos(int callCount, long nowNanos) {
+        double missingNanos = (double) (callCount - 1) * (double) model.getCostNanos() - updateCredit(nowNanos);
+        return getReserveSlots() == 0 ? Double.POSITIVE_INFINITY : Math.max(0, missingNanos) / getReserveSlots();
+    }
+}

@@ -1,0 +1,136 @@
+package com.dinvale.modelpool.worker;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.dinvale.modelpool.core.slots.CpuMeter;
+import java.io.BufferedReader;
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads from the kernel's counters whether the worker has CPU time to spare: its CPUs are idle for longer than a
+ * hypervisor steals them, its cgroup is not throttled, and its event loop is idle too. Confined to that loop.
+ */
+final class KernelCpuMeter implements CpuMeter {
+    private static final String THROTTLED_PREFIX = "nr_throttled ";
+
+    private final Path root;
+    private final File schedstatFile;
+    private final Supplier<BitSet> affinity;
+    private final LongSupplier clock;
+
+    /** The statistics of the worker's cgroup and of its ancestors. */
+    private final List<Path> cgroupFiles;
+
+    private @Nullable Counters previous;
+
+    private record Counters(
+            long nanos, BitSet cpus, long totalTicks, long spareTicks, long throttledCount, long loopBusyNanos) {}
+
+    /** {@code root} has the directories {@code proc} and {@code sys}. */
+    KernelCpuMeter(Path root, Supplier<BitSet> affinity, LongSupplier clock) {
+        this.root = root;
+        schedstatFile = root.resolve("proc/thread-self/schedstat").toFile();
+        this.affinity = affinity;
+        this.clock = clock;
+        cgroupFiles = listCgroupFiles(root);
+    }
+
+    /** A line of the process's list is {@code ID:CONTROLLERS:PATH}, without controllers in version 2. */
+    private static List<Path> listCgroupFiles(Path root) {
+        Path mounts = root.resolve("sys/fs/cgroup");
+        try {
+            return Files.readAllLines(root.resolve("proc/self/cgroup")).stream()
+                    .map(line -> line.split(":/?", 3))
+                    .filter(fields ->
+                            fields[1].isEmpty() || List.of(fields[1].split(",")).contains("cpu"))
+                    .flatMap(fields -> Stream.iterate(
+                            mounts.resolve(fields[1]).resolve(fields[2]),
+                            directory -> directory.startsWith(mounts),
+                            Path::getParent))
+                    .map(directory -> directory.resolve("cpu.stat"))
+                    .filter(Files::isReadable)
+                    .toList();
+        } catch (IOException e) {
+            return List.of();
+        }
+    }
+
+    @Override
+    public int countCpus() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
+    /** Returns 0 if a counter cannot be read. */
+    @Override
+    public double measureIdleShare() {
+        Counters before = previous;
+        Counters after;
+        try {
+            after = readCounters();
+        } catch (IOException e) {
+            return 0;
+        }
+        previous = after;
+        if (before == null || !before.cpus.equals(after.cpus) || before.throttledCount != after.throttledCount) {
+            return 0;
+        }
+        return Math.min(
+                (double) (after.spareTicks - before.spareTicks)
+                        / (double) Math.max(1, after.totalTicks - before.totalTicks),
+                1
+                        - (double) (after.loopBusyNanos - before.loopBusyNanos)
+                                / (double) Math.max(1, after.nanos - before.nanos));
+    }
+
+    private Counters readCounters() throws IOException {
+        BitSet cpus = affinity.get();
+        long totalTicks = 0;
+        long spareTicks = 0;
+        try (BufferedReader reader = Files.newBufferedReader(root.resolve("proc/stat"), US_ASCII)) {
+            // After the total, each CPU has a line: cpuN user nice system idle iowait irq softirq steal.
+            reader.readLine();
+            for (String line = reader.readLine(); line != null && line.startsWith("cpu"); line = reader.readLine()) {
+                if (cpus.get(Integer.parseInt(line, 3, line.indexOf(' '), 10))) {
+                    String[] fields = line.split(" ", 10);
+                    for (int index = 1; index <= 8; index++) {
+                        long ticks = Long.parseLong(fields[index]);
+                        totalTicks += ticks;
+                        spareTicks += index == 4 || index == 5 ? ticks : index == 8 ? -ticks : 0;
+                    }
+                }
+            }
+        }
+        long throttledCount = 0;
+        for (Path file : cgroupFiles) {
+            for (String line : Files.readAllLines(file, US_ASCII)) {
+                throttledCount += line.startsWith(THROTTLED_PREFIX)
+                        ? Long.parseLong(line.substring(THROTTLED_PREFIX.length()))
+                        : 0;
+            }
+        }
+        return new Counters(clock.getAsLong(), cpus, totalTicks, spareTicks, throttledCount, readLoopBusyNanos());
+    }
+
+    /** Returns 0 on a kernel without scheduler statistics. */
+    @Override
+    public long readLoopBusyNanos() {
+        try (InputStream input = new FileInputStream(schedstatFile)) {
+            // The thread's time on a CPU, and its time in a run queue.
+            String[] fields = new String(input.readNBytes(64), US_ASCII).split(" ", 3);
+            return Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
+        } catch (IOException e) {
+            return 0;
+        }
+    }
+}
