@@ -2,12 +2,17 @@
 
 import contextlib
 import json
+import os
+import signal
 import subprocess
 import tempfile
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+START_TIMEOUT_SECONDS = 90
 
 
 @dataclass(frozen=True)
@@ -22,6 +27,17 @@ class Cluster:
         nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
         return [node for node in nodes if node["role"] == role]
 
+    def list_holders(self, model_name: str) -> list[str]:
+        """Returns the ids of the workers with a ready replica, those with more exclusive slots first."""
+        workers = json.loads(self.run_command("status", "--json"))["workers"]
+        holders = [
+            (-replica["exclusive_slots"], worker["id"])
+            for worker in workers
+            for replica in worker["replicas"]
+            if replica["model"] == model_name and replica["state"] == "ready"
+        ]
+        return [worker_id for _, worker_id in sorted(holders)]
+
     def push_artifacts(self, *files: Path) -> dict[Path, str]:
         """Returns the digest of each file."""
         rows = (line.split(maxsplit=1) for line in self.run_command("push", *files).splitlines())
@@ -30,6 +46,31 @@ class Cluster:
     def replace_models(self, models: list[dict[str, Any]]) -> None:
         (self.directory / "pool.json").write_text(json.dumps({"models": models}))
         self.run_command("apply", "--prune", "--reapprove", "-f", self.directory / "pool.json")
+
+
+def wait_until(description: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"not within {START_TIMEOUT_SECONDS} s: {description}")
+        time.sleep(0.5)
+
+
+def restart_node(stack: contextlib.ExitStack, node: Any, cpus: list[int]) -> int:
+    """Returns the new process group. A node chooses its threads and its isolation by the CPUs that it has at its start."""
+    if "pid" in node:
+        os.killpg(node["pid"], signal.SIGKILL)
+    command = ["taskset", "--cpu-list", ",".join(map(str, cpus)), *node["command"]]
+    with Path(node["log_file"]).open("ab") as log:
+        process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True))
+    stack.callback(process.kill)
+    return process.pid
+
+
+def bind_process(process_id: int, cpus: list[int]) -> None:
+    for thread in Path(f"/proc/{process_id}/task").iterdir():
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread.name), cpus)
 
 
 @contextlib.contextmanager

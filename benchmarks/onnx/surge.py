@@ -23,14 +23,13 @@ import subprocess
 import sys
 import time
 import urllib.request
-from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-from local_cluster import Cluster, start_cluster
+from local_cluster import Cluster, bind_process, restart_node, start_cluster, wait_until
 from workload import Client, Endpoint, Recording, Traffic, create_receipt_line, create_sentence, describe_tensor
 
 MIN_CPU_COUNT = 12
@@ -42,38 +41,7 @@ SURGE_FACTOR = 12
 OCR_DEADLINE = "180ms"
 PAUSE_SECONDS = 5
 MAX_ADDED_P99_MS = 10
-START_TIMEOUT_SECONDS = 90
 FAILURE_METRIC = "modelpool_worker_replica_failures_total"
-
-
-def wait_until(description: str, condition: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + START_TIMEOUT_SECONDS
-    while not condition():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"not within {START_TIMEOUT_SECONDS} s: {description}")
-        time.sleep(0.5)
-
-
-def restart_node(stack: contextlib.ExitStack, node: Any, cpus: list[int]) -> int:
-    """Returns the new process group. A node chooses its threads and its isolation by the CPUs that it has at its start."""
-    os.killpg(node["pid"], signal.SIGKILL)
-    command = ["taskset", "--cpu-list", ",".join(map(str, cpus)), *node["command"]]
-    with Path(node["log_file"]).open("ab") as log:
-        process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True))
-    stack.callback(process.kill)
-    return process.pid
-
-
-def list_holders(cluster: Cluster, model_name: str) -> list[str]:
-    """Returns the ids of the workers with a ready replica, those with more exclusive slots first."""
-    workers = json.loads(cluster.run_command("status", "--json"))["workers"]
-    holders = [
-        (-replica["exclusive_slots"], worker["id"])
-        for worker in workers
-        for replica in worker["replicas"]
-        if replica["model"] == model_name and replica["state"] == "ready"
-    ]
-    return [worker_id for _, worker_id in sorted(holders)]
 
 
 def count_replica_failures(cluster: Cluster) -> int:
@@ -112,12 +80,12 @@ def deploy_models(cluster: Cluster, model_files: dict[str, Path], key_file: Path
     ocr |= {"priority": "critical", "deadline": "10s", "quota": {"rate": 1000}}
     minilm |= {"priority": "bulk", "deadline": "2s", "quota": {"rate": SURGE_FACTOR * rates["minilm"]}}
     cluster.replace_models([ocr])
-    wait_until("an OCR replica", lambda: bool(list_holders(cluster, "ocr")))
+    wait_until("an OCR replica", lambda: bool(cluster.list_holders("ocr")))
     plan = plan_reserve(cluster, key_file, rates["ocr"], len(cluster.list_nodes("worker")))
     ocr |= {"deadline": OCR_DEADLINE, "quota": {"rate": 2 * rates["ocr"]}}
     ocr |= {"reserve": {"slots": plan["slots"], "replicas": plan["replicas"]}, "memory": plan["memory_bytes"]}
     cluster.replace_models([ocr, minilm])
-    wait_until("a MiniLM replica", lambda: bool(list_holders(cluster, "minilm")))
+    wait_until("a MiniLM replica", lambda: bool(cluster.list_holders("minilm")))
     return int(plan["replicas"])
 
 
@@ -133,8 +101,8 @@ class Benchmark:
 
     def run_phase(self, name: str, duration_seconds: float, seed: int, *, surge: bool, pause: bool) -> float:
         """Prints the phase's figures, and returns the OCR p99 in milliseconds."""
-        wait_until("the whole reserve", lambda: len(list_holders(self.cluster, "ocr")) >= self.replica_count)
-        process_group = self.process_groups[list_holders(self.cluster, "ocr")[0]]
+        wait_until("the whole reserve", lambda: len(self.cluster.list_holders("ocr")) >= self.replica_count)
+        process_group = self.process_groups[self.cluster.list_holders("ocr")[0]]
         rates = self.rates | {"minilm": self.rates["minilm"] * (SURGE_FACTOR if surge else 1)}
         start_time = time.monotonic() + 0.5
         futures = [
