@@ -61,14 +61,18 @@ def read_cpu_seconds(process_ids: list[int]) -> tuple[float, float]:
 class Generator:
     """A running LoadGenerator.java."""
 
-    def __init__(self, stack: contextlib.ExitStack, installation: Path, cpus: list[int]) -> None:
+    def __init__(self, stack: contextlib.ExitStack, installation: Path, cpus: list[int], niceness: int = 0) -> None:
         java = Path(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
         options = ["-XX:+UseSerialGC", "-Xmn256m", "--enable-native-access=ALL-UNNAMED", "-cp", f"{installation}/lib/*"]
-        options += ["--sun-misc-unsafe-memory-access=allow", "-Dslf4j.provider=org.slf4j.helpers.NOP_FallbackServiceProvider", "-Dslf4j.internal.verbosity=ERROR"]
+        options += [
+            "--sun-misc-unsafe-memory-access=allow",
+            "-Dslf4j.provider=org.slf4j.helpers.NOP_FallbackServiceProvider",
+            "-Dslf4j.internal.verbosity=ERROR",
+        ]
         command = [java, *options, Path(__file__).with_name("LoadGenerator.java")]
         self.process = stack.enter_context(
             subprocess.Popen(
-                ["taskset", "--cpu-list", ",".join(map(str, cpus)), *command],
+                ["taskset", "--cpu-list", ",".join(map(str, cpus)), "nice", f"-n{niceness}", *command],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 text=True,
@@ -106,7 +110,10 @@ def run_python(seconds: float, pause_seconds: float) -> Report:
         latencies.append(1e6 * (time.monotonic() - start_time))
         if pause_seconds:
             time.sleep(pause_seconds)
-    return {"client": 1e6 * (time.thread_time() - start_cpu_time) / len(latencies), "p50_us": statistics.median(latencies)}
+    return {
+        "client": 1e6 * (time.thread_time() - start_cpu_time) / len(latencies),
+        "p50_us": statistics.median(latencies),
+    }
 
 
 @dataclass(frozen=True)
@@ -196,7 +203,10 @@ def start_benchmark(stack: contextlib.ExitStack, arguments: argparse.Namespace) 
     key_file = cluster.directory / "client.key"
     cluster.run_command("keys", "create", "clients", "--models=*", "--secret-file", key_file)
     (gateway,), (worker,) = cluster.list_nodes("gateway"), cluster.list_nodes("worker")
-    process_ids = {"gateway": restart_node(stack, gateway, cpus[1:2]), "worker": restart_node(stack, worker, worker_cpus)}
+    process_ids = {
+        "gateway": restart_node(stack, gateway, cpus[1:2]),
+        "worker": restart_node(stack, worker, worker_cpus),
+    }
     for node in cluster.list_nodes("controller") + cluster.list_nodes("store"):
         bind_process(node["pid"], cpus[:1])
     ports = {protocol: int(gateway[protocol].rpartition(":")[2]) for protocol in ("grpc", "http")}

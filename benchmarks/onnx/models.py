@@ -40,7 +40,11 @@ def write_perceptron(file: Path) -> None:
         matrix = random.standard_normal(shape, np.float32) * np.float32(np.sqrt(2 / shape[0]))
         weights.append(numpy_helper.from_array(matrix, f"w{index}"))
         nodes.append(helper.make_node("MatMul", [f"a{index - 1}" if index else "x", f"w{index}"], [f"z{index}"]))
-        nodes.append(helper.make_node(*(("Identity", [f"z{index}"], ["y"]) if shape[1] == 1 else ("Relu", [f"z{index}"], [f"a{index}"]))))
+        nodes.append(
+            helper.make_node(
+                *(("Identity", [f"z{index}"], ["y"]) if shape[1] == 1 else ("Relu", [f"z{index}"], [f"a{index}"]))
+            )
+        )
     write_graph(file, nodes, weights)
 
 
@@ -140,7 +144,9 @@ def prepare_workload(name: str, directory: Path) -> tuple[Path, Path]:
         else:
             expected = np.array([python_program.predict_row(inputs["x"][0].tolist())], np.float32)
         sample = {
-            "inputs": [describe_tensor(key, array) | {"contents": encode_array(array)} for key, array in inputs.items()],
+            "inputs": [
+                describe_tensor(key, array) | {"contents": encode_array(array)} for key, array in inputs.items()
+            ],
             "output": output_name,
             "expected": encode_array(expected),
             "tolerance": 1e-3 * max(1, float(np.abs(expected).max())),

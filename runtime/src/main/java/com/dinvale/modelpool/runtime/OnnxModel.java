@@ -12,8 +12,10 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * An ONNX model on ONNX Runtime's CPU provider. A request computes on its own thread, and with {@code threads} on a session's helpers too. What a load allocates lives
@@ -23,20 +25,28 @@ final class OnnxModel implements Model {
     private final long allocator;
     private final OnnxSessions sessions;
     private final Signature signature;
+    private final List<String> allOutputNames;
     private final MemoryMonitor memoryMonitor;
+
+    /** The names of the inputs and outputs, as C strings. It does not change after the load. */
+    private final Map<String, Long> addressesByName = new HashMap<>();
+
+    @SuppressWarnings("ThreadLocalUsage") // A process has one model.
+    private final ThreadLocal<ThreadState> threadStates = ThreadLocal.withInitial(ThreadState::new);
 
     OnnxModel(Path artifact, LoadRequest request) throws IOException {
         memoryMonitor = new MemoryMonitor(request.memoryBytes() + ModelProtocol.RUNTIME_HEADROOM_BYTES);
         try (Arena arena = Arena.ofConfined()) {
-            allocator = OrtFunction.GET_DEFAULT_ALLOCATOR.query(arena);
+            allocator = OrtFunction.GET_DEFAULT_ALLOCATOR.query();
             sessions = new OnnxSessions(artifact, request, arena);
-            signature = readSignature(arena);
+            signature = readSignature();
         } catch (InvalidInputException | OperationFailedException e) {
             String advice = String.valueOf(e.getMessage()).contains("External data")
                     ? "; push a ZIP archive of the model and its external weights"
                     : "";
             throw new InvalidInputException("ONNX Runtime cannot load the artifact: " + e.getMessage() + advice, e);
         }
+        allOutputNames = signature.listOutputNames();
         memoryMonitor.recordSession();
         AllocationHook.redirectTensors(OrtLibrary.findEntryPoint(), memoryMonitor);
     }
@@ -46,33 +56,35 @@ final class OnnxModel implements Model {
         AllocationHook.warmUp();
     }
 
-    private Signature readSignature(Arena arena) {
+    private Signature readSignature() {
         long session = sessions.getFirst();
         List<Signature.Entry> inputs = new ArrayList<>();
-        for (long index = 0; index < OrtFunction.GET_INPUT_COUNT.query(arena, session); index++) {
-            long typeInfo = OrtFunction.GET_INPUT_TYPE_INFO.query(arena, session, index);
-            inputs.add(OnnxTypes.describeInput(
-                    readName(OrtFunction.GET_INPUT_NAME, index, arena), typeInfo, false, arena));
+        for (long index = 0; index < OrtFunction.GET_INPUT_COUNT.query(session); index++) {
+            long typeInfo = OrtFunction.GET_INPUT_TYPE_INFO.query(session, index);
+            inputs.add(OnnxTypes.describeInput(readName(OrtFunction.GET_INPUT_NAME, index), typeInfo, false));
         }
-        for (long index = 0; index < OrtFunction.GET_OVERRIDABLE_INITIALIZER_COUNT.query(arena, session); index++) {
-            String name = readName(OrtFunction.GET_OVERRIDABLE_INITIALIZER_NAME, index, arena);
-            long typeInfo = OrtFunction.GET_OVERRIDABLE_INITIALIZER_TYPE_INFO.query(arena, session, index);
+        for (long index = 0; index < OrtFunction.GET_OVERRIDABLE_INITIALIZER_COUNT.query(session); index++) {
+            String name = readName(OrtFunction.GET_OVERRIDABLE_INITIALIZER_NAME, index);
+            long typeInfo = OrtFunction.GET_OVERRIDABLE_INITIALIZER_TYPE_INFO.query(session, index);
             try {
-                inputs.add(OnnxTypes.describeInput(name, typeInfo, true, arena));
+                inputs.add(OnnxTypes.describeInput(name, typeInfo, true));
             } catch (InvalidInputException expected) {
                 // The protocol cannot carry its type, so its default always applies.
             }
         }
         List<Signature.Entry> outputs = new ArrayList<>();
-        for (long index = 0; index < OrtFunction.GET_OUTPUT_COUNT.query(arena, session); index++) {
-            long typeInfo = OrtFunction.GET_OUTPUT_TYPE_INFO.query(arena, session, index);
-            outputs.add(OnnxTypes.describeOutput(readName(OrtFunction.GET_OUTPUT_NAME, index, arena), typeInfo, arena));
+        for (long index = 0; index < OrtFunction.GET_OUTPUT_COUNT.query(session); index++) {
+            long typeInfo = OrtFunction.GET_OUTPUT_TYPE_INFO.query(session, index);
+            outputs.add(OnnxTypes.describeOutput(readName(OrtFunction.GET_OUTPUT_NAME, index), typeInfo));
         }
         return new Signature("onnx_onnxv1", inputs, outputs);
     }
 
-    private String readName(OrtFunction getter, long index, Arena arena) {
-        return OrtLibrary.readText(getter.query(arena, sessions.getFirst(), index, allocator));
+    private String readName(OrtFunction getter, long index) {
+        long address = getter.query(sessions.getFirst(), index, allocator);
+        String name = OrtLibrary.readText(address);
+        addressesByName.put(name, address);
+        return name;
     }
 
     @Override
@@ -93,53 +105,47 @@ final class OnnxModel implements Model {
     @Override
     public void runInference(TensorBatch request, RequestControl control, OutputSink sink) {
         List<Tensor> inputs = request.tensors();
-        List<String> outputNames =
-                request.outputNames().isEmpty() ? signature.listOutputNames() : request.outputNames();
-        long options = createRunOptions();
-        // ONNX Runtime checks for a termination between operators, also within loops.
-        Runnable stopAction = () -> OrtFunction.RUN_OPTIONS_SET_TERMINATE.call(options);
-        control.setCancelHandler(stopAction);
+        List<String> outputNames = request.outputNames().isEmpty() ? allOutputNames : request.outputNames();
+        ThreadState thread = threadStates.get();
+        thread.clearStop();
+        control.setCancelHandler(thread);
         long session = sessions.acquireSession();
         // The registration outlives the outputs, so that no other request is stopped for their memory.
-        try (MemoryMonitor.Registration registration =
-                        memoryMonitor.registerRequest(control.getThreadId(), stopAction);
+        try (MemoryMonitor.Registration registration = memoryMonitor.registerRequest(control.getThreadId(), thread);
                 Arena arena = Arena.ofConfined();
-                OnnxValues values = new OnnxValues(arena, allocator)) {
-            long[] inputValues = inputs.stream().mapToLong(values::createInput).toArray();
-            MemorySegment outputValues = arena.allocate(JAVA_LONG, outputNames.size());
+                OnnxValues values = new OnnxValues(arena, allocator, thread.scratch)) {
+            // The names of the inputs and of the outputs, and then their values.
+            int count = inputs.size() + outputNames.size();
+            MemorySegment pointers = arena.allocate(JAVA_LONG, 2L * count);
+            for (int index = 0; index < inputs.size(); index++) {
+                pointers.setAtIndex(
+                        JAVA_LONG, index, getNameAddress(inputs.get(index).getName()));
+                pointers.setAtIndex(JAVA_LONG, count + index, values.createInput(inputs.get(index)));
+            }
+            for (int index = inputs.size(); index < count; index++) {
+                pointers.setAtIndex(JAVA_LONG, index, getNameAddress(outputNames.get(index - inputs.size())));
+            }
+            MemorySegment results = pointers.asSlice((long) Long.BYTES * (count + inputs.size()));
             control.throwIfCancelled();
             runSession(
                     registration,
                     session,
-                    options,
-                    allocateNames(inputs.stream().map(Tensor::getName).toList(), arena),
-                    arena.allocateFrom(JAVA_LONG, inputValues).address(),
-                    inputValues.length,
-                    allocateNames(outputNames, arena),
+                    thread.runOptions,
+                    pointers.address(),
+                    pointers.address() + (long) Long.BYTES * count,
+                    inputs.size(),
+                    pointers.address() + (long) Long.BYTES * inputs.size(),
                     outputNames.size(),
-                    outputValues.address());
-            long[] results = Arrays.stream(outputValues.toArray(JAVA_LONG))
-                    .map(values::adoptValue)
-                    .toArray();
-            List<Tensor> outputs = new ArrayList<>();
-            for (int index = 0; index < results.length; index++) {
-                // An output of an optional type may be absent.
-                if (results[index] != 0 && OrtFunction.HAS_VALUE.query(arena, results[index]) != 0) {
-                    outputs.add(values.readOutput(outputNames.get(index), results[index]));
-                }
-            }
-            sink.writeOutputs(outputs, ParameterRecords.NONE);
+                    results.address());
+            sink.writeOutputs(values.readOutputs(outputNames, results), ParameterRecords.NONE);
         } finally {
             sessions.releaseSession(session);
             control.setCancelHandler(null);
-            OrtFunction.RELEASE_RUN_OPTIONS.invoke(options);
         }
     }
 
-    private static long createRunOptions() {
-        try (Arena arena = Arena.ofConfined()) {
-            return OrtFunction.CREATE_RUN_OPTIONS.query(arena);
-        }
+    private long getNameAddress(String name) {
+        return Objects.requireNonNull(addressesByName.get(name), name);
     }
 
     private void runSession(MemoryMonitor.Registration registration, long... arguments) {
@@ -157,10 +163,23 @@ final class OnnxModel implements Model {
         }
     }
 
-    private static long allocateNames(List<String> names, Arena arena) {
-        long[] addresses = names.stream()
-                .mapToLong(name -> arena.allocateFrom(name).address())
-                .toArray();
-        return arena.allocateFrom(JAVA_LONG, addresses).address();
+    /** What one thread's requests reuse. Running it stops the current request: between operators, also within loops. */
+    private static final class ThreadState implements Runnable {
+        final long runOptions = OrtFunction.CREATE_RUN_OPTIONS.query();
+        final MemorySegment scratch = Arena.ofAuto().allocate(JAVA_LONG, Tensor.MAX_RANK);
+        private volatile boolean stopped;
+
+        @Override
+        public void run() {
+            stopped = true;
+            OrtFunction.RUN_OPTIONS_SET_TERMINATE.call(runOptions);
+        }
+
+        void clearStop() {
+            if (stopped) {
+                stopped = false;
+                OrtFunction.RUN_OPTIONS_UNSET_TERMINATE.call(runOptions);
+            }
+        }
     }
 }

@@ -61,14 +61,14 @@ final class OnnxSessions {
     static long getEnvironment() {
         try (Arena arena = Arena.ofConfined()) {
             long environment = OrtFunction.CREATE_ENV.query(
-                    arena, LOG_LEVEL, arena.allocateFrom("modelpool").address());
+                    LOG_LEVEL, arena.allocateFrom("modelpool").address());
             OrtFunction.DISABLE_TELEMETRY_EVENTS.call(environment);
             return environment;
         }
     }
 
     private static long createOptions(int threadCount, Arena arena) {
-        long options = OrtFunction.CREATE_SESSION_OPTIONS.query(arena);
+        long options = OrtFunction.CREATE_SESSION_OPTIONS.query();
         OrtFunction.SET_INTRA_OP_NUM_THREADS.call(options, threadCount);
         OrtFunction.SET_INTER_OP_NUM_THREADS.call(options, 1);
         // Helpers spin between operators. After a request they would spin on slots that it no longer holds.
@@ -89,14 +89,14 @@ final class OnnxSessions {
             getEnvironment(), arena.allocateFrom(artifact.toString()).address(), options
         };
         try {
-            return OrtFunction.CREATE_SESSION.query(arena, arguments);
+            return OrtFunction.CREATE_SESSION.query(arguments);
         } catch (InvalidInputException e) {
             if (!String.valueOf(e.getMessage()).contains(OrtLibrary.DEFAULT_LOCALE)) {
                 throw e;
             }
             // Only on demand, because the alias hides the host's other locales.
             OrtLibrary.provideDefaultLocale();
-            return OrtFunction.CREATE_SESSION.query(arena, arguments);
+            return OrtFunction.CREATE_SESSION.query(arguments);
         }
     }
 

@@ -69,7 +69,7 @@ final class OnnxStrings {
 
     /** Returns the elements in the protocol's encoding, in memory of {@code arena}. */
     static ByteBuffer readOutput(long value, int elementCount, Arena arena) {
-        long textBytes = OrtFunction.GET_STRING_TENSOR_DATA_LENGTH.query(arena, value);
+        long textBytes = OrtFunction.GET_STRING_TENSOR_DATA_LENGTH.query(value);
         // One offset per element, and then the total length.
         MemorySegment offsets = arena.allocate(JAVA_LONG, elementCount + 1L);
         offsets.setAtIndex(JAVA_LONG, elementCount, textBytes);

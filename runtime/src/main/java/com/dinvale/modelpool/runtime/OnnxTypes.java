@@ -42,8 +42,7 @@ final class OnnxTypes {
         };
     }
 
-    static DataType readDataType(String name, long tensorInfo, Arena arena) {
-        long elementType = OrtFunction.GET_TENSOR_ELEMENT_TYPE.query(arena, tensorInfo);
+    static DataType findDataType(String name, long elementType) {
         for (DataType dataType : DATA_TYPES) {
             if (getElementType(dataType) == elementType) {
                 return dataType;
@@ -53,45 +52,55 @@ final class OnnxTypes {
                 "tensor '" + name + "' has ONNX element type " + elementType + ", which the protocol cannot carry");
     }
 
-    static long[] readShape(String name, long tensorInfo, Arena arena) {
-        long rank = OrtFunction.GET_DIMENSIONS_COUNT.query(arena, tensorInfo);
+    static long[] readShape(String name, long dimensionsAddress, long rank) {
         if (rank > Tensor.MAX_RANK) {
             throw new InvalidInputException(
                     "tensor '" + name + "' has " + rank + " dimensions; the limit is " + Tensor.MAX_RANK);
         }
-        MemorySegment dimensions = arena.allocate(JAVA_LONG, rank);
-        OrtFunction.GET_DIMENSIONS.call(tensorInfo, dimensions.address(), rank);
-        return dimensions.toArray(JAVA_LONG);
+        long[] shape = new long[(int) rank];
+        MemorySegment dimensions = OrtLibrary.viewMemory(dimensionsAddress, rank * Long.BYTES);
+        for (int index = 0; index < shape.length; index++) {
+            shape[index] = dimensions.getAtIndex(JAVA_LONG, index);
+        }
+        return shape;
     }
 
-    static Signature.Entry describeInput(String name, long typeInfo, boolean optional, Arena arena) {
-        long type = OrtFunction.GET_ONNX_TYPE.query(arena, typeInfo);
+    private static long[] readDeclaredShape(String name, long tensorInfo) {
+        long rank = OrtFunction.GET_DIMENSIONS_COUNT.query(tensorInfo);
+        try (Arena arena = Arena.ofConfined()) {
+            long address = arena.allocate(JAVA_LONG, rank).address();
+            OrtFunction.GET_DIMENSIONS.call(tensorInfo, address, rank);
+            return readShape(name, address, rank);
+        }
+    }
+
+    static Signature.Entry describeInput(String name, long typeInfo, boolean optional) {
+        long type = OrtFunction.GET_ONNX_TYPE.query(typeInfo);
         if (type == OPTIONAL) {
-            long optionalInfo = OrtFunction.CAST_TO_OPTIONAL_TYPE_INFO.query(arena, typeInfo);
-            return describeInput(
-                    name, OrtFunction.GET_OPTIONAL_CONTAINED_TYPE_INFO.query(arena, optionalInfo), true, arena);
+            long optionalInfo = OrtFunction.CAST_TO_OPTIONAL_TYPE_INFO.query(typeInfo);
+            return describeInput(name, OrtFunction.GET_OPTIONAL_CONTAINED_TYPE_INFO.query(optionalInfo), true);
         }
         if (type != TENSOR) {
             throw new InvalidInputException("'" + name + "' is not a tensor, and the protocol carries only tensors");
         }
-        long tensorInfo = OrtFunction.CAST_TO_TENSOR_INFO.query(arena, typeInfo);
+        long tensorInfo = OrtFunction.CAST_TO_TENSOR_INFO.query(typeInfo);
         return new Signature.Entry(
                 name,
-                readDataType(name, tensorInfo, arena),
-                Arrays.stream(readShape(name, tensorInfo, arena)).boxed().toList(),
+                findDataType(name, OrtFunction.GET_TENSOR_ELEMENT_TYPE.query(tensorInfo)),
+                Arrays.stream(readDeclaredShape(name, tensorInfo)).boxed().toList(),
                 (byte) OrtFunction.HAS_SHAPE.invoke(tensorInfo) != 0,
                 optional);
     }
 
     /** A sequence of maps, which {@code ZipMap} makes of a classifier's scores, becomes a matrix again. */
-    static Signature.Entry describeOutput(String name, long typeInfo, Arena arena) {
-        if (OrtFunction.GET_ONNX_TYPE.query(arena, typeInfo) == SEQUENCE) {
-            long sequenceInfo = OrtFunction.CAST_TO_SEQUENCE_TYPE_INFO.query(arena, typeInfo);
-            long elementInfo = OrtFunction.GET_SEQUENCE_ELEMENT_TYPE.query(arena, sequenceInfo);
-            if (OrtFunction.GET_ONNX_TYPE.query(arena, elementInfo) == MAP) {
+    static Signature.Entry describeOutput(String name, long typeInfo) {
+        if (OrtFunction.GET_ONNX_TYPE.query(typeInfo) == SEQUENCE) {
+            long sequenceInfo = OrtFunction.CAST_TO_SEQUENCE_TYPE_INFO.query(typeInfo);
+            long elementInfo = OrtFunction.GET_SEQUENCE_ELEMENT_TYPE.query(sequenceInfo);
+            if (OrtFunction.GET_ONNX_TYPE.query(elementInfo) == MAP) {
                 return new Signature.Entry(name, DataType.FP32, List.of(-1L, -1L), true, false);
             }
         }
-        return describeInput(name, typeInfo, false, arena);
+        return describeInput(name, typeInfo, false);
     }
 }

@@ -15,15 +15,18 @@ import java.util.List;
 final class OnnxValues implements AutoCloseable {
     private final Arena arena;
     private final long allocator;
+    private final MemorySegment scratch;
     private final List<Long> ownedValues = new ArrayList<>();
 
-    OnnxValues(Arena arena, long allocator) {
+    /** {@code scratch} has room for a shape, and belongs to the calling thread. */
+    OnnxValues(Arena arena, long allocator, MemorySegment scratch) {
+        this.scratch = scratch;
         this.arena = arena;
         this.allocator = allocator;
     }
 
     /** Returns {@code value}, which is released on closing. */
-    long adoptValue(long value) {
+    private long adoptValue(long value) {
         ownedValues.add(value);
         return value;
     }
@@ -31,62 +34,73 @@ final class OnnxValues implements AutoCloseable {
     /** Copies the contents, because kernels need an alignment that a frame does not have. */
     long createInput(Tensor input) {
         long[] shape = input.getShape();
+        for (int index = 0; index < shape.length; index++) {
+            scratch.setAtIndex(JAVA_LONG, index, shape[index]);
+        }
         long value = adoptValue(OrtFunction.CREATE_TENSOR.query(
-                arena,
-                allocator,
-                arena.allocateFrom(JAVA_LONG, shape).address(),
-                shape.length,
-                OnnxTypes.getElementType(input.getDataType())));
+                allocator, scratch.address(), shape.length, OnnxTypes.getElementType(input.getDataType())));
         if (input.getDataType() == DataType.BYTES) {
             OnnxStrings.fillInput(value, input);
         } else {
-            viewContents(value, input.getByteCount(), arena).put(input.getData());
+            viewContents(value, input.getByteCount()).put(input.getData());
         }
         return value;
     }
 
-    /** The result is valid until this object or its arena is closed. */
-    Tensor readOutput(String name, long value) {
-        return OrtFunction.GET_VALUE_TYPE.query(arena, value) == OnnxTypes.TENSOR
-                ? readTensor(name, value, arena)
+    /** Takes ownership of the values in {@code results}. The tensors are valid until this object or its arena is closed. */
+    List<Tensor> readOutputs(List<String> names, MemorySegment results) {
+        for (int index = 0; index < names.size(); index++) {
+            adoptValue(results.getAtIndex(JAVA_LONG, index));
+        }
+        List<Tensor> outputs = new ArrayList<>(names.size());
+        for (int index = 0; index < names.size(); index++) {
+            long value = results.getAtIndex(JAVA_LONG, index);
+            // An output of an optional type may be absent.
+            if (value != 0 && OrtFunction.HAS_VALUE.query(value) != 0) {
+                outputs.add(readOutput(names.get(index), value));
+            }
+        }
+        return outputs;
+    }
+
+    private Tensor readOutput(String name, long value) {
+        return OrtFunction.GET_VALUE_TYPE.query(value) == OnnxTypes.TENSOR
+                ? readTensor(name, value)
                 : readScores(name, value);
     }
 
-    private static Tensor readTensor(String name, long value, Arena arena) {
-        long info = OrtFunction.GET_TENSOR_TYPE_AND_SHAPE.query(arena, value);
-        try {
-            DataType dataType = OnnxTypes.readDataType(name, info, arena);
-            long[] shape = OnnxTypes.readShape(name, info, arena);
-            int elementCount = Tensor.countElements(name, shape);
-            ByteBuffer contents = dataType == DataType.BYTES
-                    ? OnnxStrings.readOutput(value, elementCount, arena)
-                    : viewContents(value, (long) elementCount * dataType.getElementBytes(), arena);
-            return new Tensor(name, dataType, shape, contents);
-        } finally {
-            OrtFunction.RELEASE_TENSOR_TYPE_AND_SHAPE.invoke(info);
-        }
+    private Tensor readTensor(String name, long value) {
+        scratch.setAtIndex(JAVA_LONG, 0, 0);
+        long rank = OrtFunction.GET_TENSOR_TYPE_AND_SHAPE_REFERENCE.query(
+                value, scratch.address(), scratch.address() + Long.BYTES);
+        DataType dataType = OnnxTypes.findDataType(name, scratch.getAtIndex(JAVA_LONG, 0));
+        long[] shape = OnnxTypes.readShape(name, scratch.getAtIndex(JAVA_LONG, 1), rank);
+        int elementCount = Tensor.countElements(name, shape);
+        ByteBuffer contents = dataType == DataType.BYTES
+                ? OnnxStrings.readOutput(value, elementCount, arena)
+                : viewContents(value, (long) elementCount * dataType.getElementBytes());
+        return new Tensor(name, dataType, shape, contents);
     }
 
-    private static ByteBuffer viewContents(long value, long byteCount, Arena arena) {
+    private static ByteBuffer viewContents(long value, long byteCount) {
         if (byteCount > ModelProtocol.MAX_BODY_BYTES) {
             throw new OutputsTooLargeException("an output for these inputs has " + byteCount + " bytes; the limit is "
                     + ModelProtocol.MAX_BODY_BYTES);
         }
-        return OrtLibrary.viewMemory(OrtFunction.GET_TENSOR_MUTABLE_DATA.query(arena, value), byteCount)
+        return OrtLibrary.viewMemory(OrtFunction.GET_TENSOR_MUTABLE_DATA.query(value), byteCount)
                 .asByteBuffer();
     }
 
     /** Returns one row for each map of {@code sequence}, with its values in the ascending order of their labels. */
     private Tensor readScores(String name, long sequence) {
-        long rowCount = OrtFunction.GET_VALUE_COUNT.query(arena, sequence);
+        long rowCount = OrtFunction.GET_VALUE_COUNT.query(sequence);
         MemorySegment scores = arena.allocate(0);
         long rowBytes = 0;
         for (long rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            try (Arena rowArena = Arena.ofConfined();
-                    OnnxValues rowValues = new OnnxValues(rowArena, allocator)) {
-                long map = rowValues.adoptValue(OrtFunction.GET_VALUE.query(rowArena, sequence, rowIndex, allocator));
-                long values = rowValues.adoptValue(OrtFunction.GET_VALUE.query(rowArena, map, 1, allocator));
-                Tensor row = readTensor(name, values, rowArena);
+            try (OnnxValues rowValues = new OnnxValues(arena, allocator, scratch)) {
+                long map = rowValues.adoptValue(OrtFunction.GET_VALUE.query(sequence, rowIndex, allocator));
+                long values = rowValues.adoptValue(OrtFunction.GET_VALUE.query(map, 1, allocator));
+                Tensor row = readTensor(name, values);
                 if (rowIndex == 0) {
                     rowBytes = row.getByteCount();
                     scores = arena.allocate(rowCount * rowBytes);

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.runtime;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.Libc;
 import com.dinvale.modelpool.api.OperationFailedException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -36,6 +37,7 @@ enum OrtFunction {
     GET_OVERRIDABLE_INITIALIZER_NAME(38),
     CREATE_RUN_OPTIONS(39),
     RUN_OPTIONS_SET_TERMINATE(46),
+    RUN_OPTIONS_UNSET_TERMINATE(47),
     CREATE_TENSOR(48),
     GET_TENSOR_MUTABLE_DATA(51),
     FILL_STRING_TENSOR(52),
@@ -46,37 +48,40 @@ enum OrtFunction {
     GET_TENSOR_ELEMENT_TYPE(60),
     GET_DIMENSIONS_COUNT(61),
     GET_DIMENSIONS(62),
-    GET_TENSOR_TYPE_AND_SHAPE(65),
     GET_VALUE_TYPE(67),
     GET_DEFAULT_ALLOCATOR(78),
     GET_VALUE(80),
     GET_VALUE_COUNT(81),
     RELEASE_STATUS(93),
     RELEASE_VALUE(96),
-    RELEASE_RUN_OPTIONS(97),
-    RELEASE_TENSOR_TYPE_AND_SHAPE(99),
     CAST_TO_SEQUENCE_TYPE_INFO(104),
     GET_SEQUENCE_ELEMENT_TYPE(107),
     ADD_SESSION_CONFIG_ENTRY(130),
     HAS_VALUE(192),
     CAST_TO_OPTIONAL_TYPE_INFO(250),
     GET_OPTIONAL_CONTAINED_TYPE_INFO(251),
-    HAS_SHAPE(390);
+    HAS_SHAPE(390),
+    GET_TENSOR_TYPE_AND_SHAPE_REFERENCE(414);
 
     // An operator that rejects the shapes or values of its inputs reports one of these three values of OrtErrorCode.
     private static final int FAIL = 1;
     private static final int INVALID_ARGUMENT = 2;
     private static final int RUNTIME_EXCEPTION = 6;
 
-    private final int index;
+    /** Receives the results of each thread's calls. */
+    private static final ThreadLocal<MemorySegment> RESULTS =
+            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG));
+
+    @SuppressWarnings("ImmutableEnumChecker") // It has no bytes.
+    private final MemorySegment function;
 
     OrtFunction(int index) {
-        this.index = index;
+        function = OrtLibrary.findFunction(index);
     }
 
     /** Calls a function that returns no status. */
     long invoke(long... arguments) {
-        return OrtLibrary.callFunction(index, arguments);
+        return Libc.callWithArguments(function, arguments);
     }
 
     /** Calls a function that returns a status, and throws unless that is a success. */
@@ -98,8 +103,10 @@ enum OrtFunction {
     }
 
     /** As {@link #call}, for a function whose further, last parameter receives the result. */
-    long query(Arena arena, long... arguments) {
-        MemorySegment result = arena.allocate(JAVA_LONG);
+    long query(long... arguments) {
+        MemorySegment result = RESULTS.get();
+        // Some results have only four bytes.
+        result.set(JAVA_LONG, 0, 0);
         long[] allArguments = Arrays.copyOf(arguments, arguments.length + 1);
         allArguments[arguments.length] = result.address();
         call(allArguments);

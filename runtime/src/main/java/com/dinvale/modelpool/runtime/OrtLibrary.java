@@ -25,6 +25,7 @@ final class OrtLibrary {
     private static final int API_VERSION = 24;
     private static final int MAX_TEXT_BYTES = 64 << 10;
     private static final MemorySegment STRNLEN = Libc.findFunction("strnlen");
+    private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     private static final SymbolLookup LIBRARY = SymbolLookup.libraryLookup(extractLibrary(), Arena.global());
     private static final long API = findApi();
 
@@ -78,12 +79,13 @@ final class OrtLibrary {
         }
     }
 
-    static long callFunction(int index, long... arguments) {
-        return Libc.callWithArguments(readFunction(API, index), arguments);
+    static MemorySegment findFunction(int index) {
+        return readFunction(API, index);
     }
 
     static MemorySegment viewMemory(long address, long byteCount) {
-        return MemorySegment.ofAddress(address).reinterpret(byteCount);
+        // reinterpret would inspect the caller's frame each time.
+        return MEMORY.asSlice(address, byteCount);
     }
 
     /** Truncates the text, because an error message can quote an input that exceeds the heap. */

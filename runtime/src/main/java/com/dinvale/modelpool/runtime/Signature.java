@@ -57,7 +57,7 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
             checkInputs(request.tensors());
         }
         for (String name : request.outputNames()) {
-            if (!outputs.isEmpty() && !listOutputNames().contains(name)) {
+            if (!outputs.isEmpty() && findIndex(outputs, name) < 0) {
                 throw new InvalidInputException("the model has no output '" + name + "'; it has " + listOutputNames());
             }
         }
@@ -107,11 +107,19 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
         }
     }
 
-    private int findInputIndex(String name) {
-        for (int index = 0; index < inputs.size(); index++) {
-            if (inputs.get(index).name().equals(name)) {
+    private static int findIndex(List<Entry> entries, String name) {
+        for (int index = 0; index < entries.size(); index++) {
+            if (entries.get(index).name().equals(name)) {
                 return index;
             }
+        }
+        return -1;
+    }
+
+    private int findInputIndex(String name) {
+        int index = findIndex(inputs, name);
+        if (index >= 0) {
+            return index;
         }
         throw new InvalidInputException("the model has no input '" + name + "'; its inputs are "
                 + inputs.stream().map(Entry::name).toList());
