@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Times the load of a large synthetic model on one two-slot worker: from the store, and then from the worker's disk.
 
-Run it on two CPUs. A load lasts from the change of the pool until the gateway calls the model ready, and includes 3 s
+Run it on two CPUs, and give a third to the other nodes with --other-cpu. A load lasts from the change of the pool until the gateway calls the model ready, and includes 3 s
 of load_ms. With "busy", a standard model saturates both slots. With "memory", the worker has had time to keep a
 verified image. With "disk", it has none, because a third model is loading, and the file is not in the page cache.
 """
 
 import argparse
 import os
+import subprocess
 import time
 from pathlib import Path
 
@@ -48,8 +49,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("installation", type=Path, help="a checkout or an installation")
     parser.add_argument("--size-mib", type=int, default=2048)
+    parser.add_argument("--other-cpu", type=int, help="the CPU of this script and of every node but the worker")
     arguments = parser.parse_args()
     with start_pool(arguments.installation) as pool:
+        if arguments.other_cpu is not None:
+            for pid in (os.getpid(), *(pool.get_node(role)["pid"] for role in ("controller", "gateway", "store"))):
+                subprocess.run(["taskset", "-acp", str(arguments.other_cpu), str(pid)], check=True, capture_output=True)
         measure_loads(pool, arguments.size_mib)
 
 

@@ -6,8 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -29,13 +28,16 @@ final class VersionStore implements AutoCloseable {
     private final Path file;
     private final PolicyVersion initialVersion;
     private final AtomicReference<@Nullable PolicyVersion> pendingVersion = new AtomicReference<>();
-    private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofVirtual().name("version-store").factory());
+    private final ScheduledThreadPoolExecutor writer = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("version-store").daemon().factory());
 
     VersionStore(Path directory) {
         this.directory = directory;
         file = directory.resolve("version");
         initialVersion = readVersion(file);
+        // Most workers rarely write, and hundreds may share the process ids of a machine.
+        writer.setKeepAliveTime(1, TimeUnit.SECONDS);
+        writer.allowCoreThreadTimeOut(true);
     }
 
     private static PolicyVersion readVersion(Path file) {

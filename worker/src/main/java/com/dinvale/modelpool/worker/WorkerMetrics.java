@@ -16,6 +16,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 
 /** The worker's meters. Each reads its value on the worker's loop. */
@@ -25,9 +26,11 @@ final class WorkerMetrics implements MeterBinder {
     private final NodeLoop loop;
     private final WorkerSpec spec;
     private final WorkerCore<?> core;
+    private final BooleanSupplier hasSpares;
     private final Map<ReplicaFailure.Kind, Long> failureCounts = new EnumMap<>(ReplicaFailure.Kind.class);
 
-    WorkerMetrics(NodeLoop loop, WorkerSpec spec, WorkerCore<?> core) {
+    WorkerMetrics(NodeLoop loop, WorkerSpec spec, WorkerCore<?> core, BooleanSupplier hasSpares) {
+        this.hasSpares = hasSpares;
         this.loop = loop;
         this.spec = spec;
         this.core = core;
@@ -43,6 +46,11 @@ final class WorkerMetrics implements MeterBinder {
         addGauge(registry, "busy.slots", "Slots that run a request", core.getSlots()::countBusySlots);
         addGauge(registry, "unreserved.slots", "Slots that no reserve claims", core.getSlots()::getUnreservedSlots);
         addGauge(registry, "queued.attempts", "Requests that wait for a slot", core.getSlots()::getQueueLength);
+        addGauge(
+                registry,
+                "spares.ready",
+                "1 if the next load needs no process start",
+                () -> hasSpares.getAsBoolean() ? 1 : 0);
         addGauge(registry, "memory.limit.bytes", "Memory for replicas", spec::getMemoryBytes);
         addGauge(registry, "memory.reserved.bytes", "Memory of the live replicas", core::getReservedBytes);
         addGauge(

@@ -253,6 +253,9 @@ public final class TransferEngine {
     /** May be called from any thread. */
     public void bindMeters(MeterRegistry registry) {
         metrics.bindTo(registry);
+        Gauge.builder("modelpool.worker.artifact.image.bytes", residentImages, ResidentImages::getResidentBytes)
+                .description("Memory of the verified images that are kept for later loads")
+                .register(registry);
         Gauge.builder("modelpool.worker.artifact.cache.bytes", cache, value -> (double) value.getUsedBytes())
                 .description("Bytes in the disk cache")
                 .register(registry);

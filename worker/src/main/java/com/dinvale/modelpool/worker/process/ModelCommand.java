@@ -24,6 +24,8 @@ public final class ModelCommand {
             "--enable-native-access=ALL-UNNAMED",
             "-Djava.nio.channels.spi.SelectorProvider=sun.nio.ch.EPollSelectorProvider",
             "-Djdk.reflect.useNativeAccessorOnly=true",
+            // Saves a thread.
+            "--finalization=disabled",
             "-XX:+UseSerialGC",
             "-XX:ActiveProcessorCount=1",
             "-XX:-UsePerfData",

@@ -3,6 +3,9 @@ package com.dinvale.modelpool.worker.process;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.runtime.ProcessTree;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +29,9 @@ final class SpareProcesses implements LoadReservations.Reclaimable {
      * each of them, so their starts together take about two thirds of the idle time, however many they are.
      */
     private static final long IDLE_NANOS_PER_WORKER = 150_000_000;
+
+    /** The rest is left to replicas and other programs. */
+    private static final double MAX_PROCESS_ID_SHARE = 0.95;
 
     private static final Logger LOG = LoggerFactory.getLogger(SpareProcesses.class);
 
@@ -115,6 +121,7 @@ final class SpareProcesses implements LoadReservations.Reclaimable {
                 .orElse(null);
         if (kind == null
                 || loading.getAsBoolean()
+                || isShortOfProcessIds()
                 || context.reservations().measureUnreservedBytes() < ReplicaMemory.PROCESS_BYTES) {
             return;
         }
@@ -131,6 +138,20 @@ final class SpareProcesses implements LoadReservations.Reclaimable {
             context.reservations().grantWaitingLoads();
             readyListener.run();
         });
+    }
+
+    /** The fourth field of {@code loadavg} ends with the number of the machine's threads, each of which has an id. */
+    private static boolean isShortOfProcessIds() {
+        try {
+            long threadCount = Long.parseLong(
+                    Files.readAllLines(Path.of("/proc/loadavg")).getFirst().split("[ /]", -1)[4]);
+            return threadCount
+                    > MAX_PROCESS_ID_SHARE
+                            * Long.parseLong(Files.readAllLines(Path.of("/proc/sys/kernel/pid_max"))
+                                    .getFirst());
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     @Override
