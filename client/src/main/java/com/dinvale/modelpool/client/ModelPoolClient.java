@@ -14,8 +14,7 @@ import com.dinvale.modelpool.client.routing.GatewayRouter;
 import com.dinvale.modelpool.client.routing.RouterSettings;
 import com.dinvale.modelpool.client.routing.TlsContexts;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -137,9 +136,10 @@ public final class ModelPoolClient implements AutoCloseable {
                         && request.inputs().stream()
                                 .noneMatch(input -> input.getData().isDirect())
                 ? encoded
-                : Unpooled.wrappedBuffer(ByteBufUtil.getBytes(encoded));
+                : copyMessage(encoded);
         BodyBuffer body = new BodyBuffer(budget, router.isCritical(request.model()));
         if (!body.tryWrapRequest(message)) {
+            message.release();
             return CompletableFuture.completedFuture(new InferenceReply.Overload(
                     router.createFailure(Reason.NO_CAPACITY, request.model(), budget.describeExhaustion())));
         }
@@ -164,6 +164,15 @@ public final class ModelPoolClient implements AutoCloseable {
             throw new IllegalStateException("the client is closed", e);
         }
         return reply;
+    }
+
+    /** A pooled array is in the processor's caches and needs no zeroing. Direct memory may have a low limit. */
+    private static ByteBuf copyMessage(ByteBuf encoded) {
+        int messageBytes = encoded.readableBytes();
+        ByteBuf copy = ByteBufAllocator.DEFAULT.heapBuffer(messageBytes).writerIndex(messageBytes);
+        // The copy's own methods would first merge the parts into yet another array.
+        encoded.readBytes(copy.array(), copy.arrayOffset(), messageBytes);
+        return copy;
     }
 
     /** Ends the calls in progress without a result, and closes the connections. */

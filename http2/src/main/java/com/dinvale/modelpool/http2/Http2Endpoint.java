@@ -71,6 +71,7 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
     private final Runnable resumeTask = this::resumeWriting;
     private @Nullable ChannelHandlerContext context;
     private int lastStreamId;
+    private int firstWindowBytes;
     private int sendWindowBytes = DEFAULT_WINDOW_SIZE;
     private int receiveWindowBytes = DEFAULT_WINDOW_SIZE;
     private int peerStreamWindowBytes = DEFAULT_WINDOW_SIZE;
@@ -90,6 +91,7 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
 
     protected Http2Endpoint(Settings settings) {
         this.settings = settings;
+        firstWindowBytes = settings.streamWindowBytes();
         reader = new FrameReader(new FrameListener(), settings.isServer(), settings.maxHeaderBytes() * 5 / 4);
         decoder = new DefaultHttp2HeadersDecoder(settings.validatesHeaders(), settings.maxHeaderBytes());
     }
@@ -266,7 +268,7 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
         lastStreamId = streamId;
         stream.id = streamId;
         stream.sendWindowBytes = peerStreamWindowBytes;
-        stream.receiveWindowBytes = settings.streamWindowBytes();
+        stream.receiveWindowBytes = firstWindowBytes;
         streams.put(streamId, stream);
     }
 
@@ -402,6 +404,22 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
                 flushFrames();
             }
         }
+    }
+
+    /** Changes the window with which streams start, and with it the windows of the open ones. Returns false if it is equal. */
+    protected final boolean changeFirstWindow(int windowBytes) {
+        if (windowBytes == firstWindowBytes) {
+            return false;
+        }
+        for (S stream : streams.values()) {
+            stream.receiveWindowBytes += windowBytes - firstWindowBytes;
+        }
+        firstWindowBytes = windowBytes;
+        writer.startFrame(Http2FrameTypes.SETTINGS, 0, 0, Http2CodecUtil.SETTING_ENTRY_LENGTH)
+                .writeChar(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE)
+                .writeInt(windowBytes);
+        scheduleFlush();
+        return true;
     }
 
     private void refillConnectionWindow() {

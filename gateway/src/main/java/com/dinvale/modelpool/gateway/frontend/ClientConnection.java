@@ -177,6 +177,11 @@ final class ClientConnection implements Executor {
         protocol.closeForShutdown();
     }
 
+    /** Whether the recent large calls were nearly all for critical models. */
+    boolean hasCriticalUploads() {
+        return classifier.getTrafficClass() == TrafficClass.CRITICAL;
+    }
+
     /** Called once per call, as soon as it is known to be large or small. */
     void recordCall(boolean critical, long bodyBytes) {
         callCount++;

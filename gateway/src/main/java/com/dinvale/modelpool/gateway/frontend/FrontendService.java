@@ -23,6 +23,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Starts the calls of one connection: REST on HTTP/1.1, and on HTTP/2 REST below {@code /v2} and otherwise gRPC. */
 final class FrontendService implements HttpService {
@@ -45,10 +46,14 @@ final class FrontendService implements HttpService {
     /** Bounds the heap that the guaranteed streams take. */
     private static final int MAX_STREAMS_WITH_GUARANTEED = 2 * MAX_STREAMS;
 
+    private static final int CRITICAL_FIRST_WINDOW_BYTES = 256 << 10;
+    private static final long REFUSAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final ServerConnection connection;
     private final ClientConnection client;
     private final FrontendState state;
     private final RestApi restApi;
+    private long refusalMemoryEndNanos = System.nanoTime();
 
     /** {@code endpoints} gets the requests that are not for a model or for server metadata, without their headers. */
     static void install(AcceptedConnection accepted, HttpHandler endpoints, boolean http2) {
@@ -81,7 +86,21 @@ final class FrontendService implements HttpService {
 
     @Override
     public void onReadComplete() {
+        if (connection instanceof Http2ServerConnection http2) {
+            http2.setFirstWindow(selectFirstWindowBytes());
+        }
         client.finishRead();
+    }
+
+    /** The round trip for a window saves the upload of a refused body, so it is skipped while there are no refusals. */
+    private int selectFirstWindowBytes() {
+        long nowNanos = client.arrivalTimes.getArrivalNanos();
+        if (client.overloaded) {
+            refusalMemoryEndNanos = nowNanos + REFUSAL_MEMORY_NANOS;
+        }
+        return client.hasCriticalUploads() && nowNanos - refusalMemoryEndNanos > 0
+                ? CRITICAL_FIRST_WINDOW_BYTES
+                : HTTP2_SETTINGS.streamWindowBytes();
     }
 
     @Override

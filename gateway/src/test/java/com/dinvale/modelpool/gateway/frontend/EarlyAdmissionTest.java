@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.api.proto.inference.InferParameter;
 import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
+import com.dinvale.modelpool.api.proto.inference.ServerLiveRequest;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
@@ -83,6 +84,26 @@ class EarlyAdmissionTest {
         int streamId = startUpload(createMessage("QUOTA_EXCEEDED", BODY_BYTES), HEAD_BYTES);
         assertThat(client.readResponse(streamId).trailers()).containsEntry("modelpool-reason", "QUOTA_EXCEEDED");
         assertThat(client.grantedBytes).doesNotContainKey(streamId);
+    }
+
+    /** Returns the first window after a call, and after another that the gateway reads once it has answered the first. */
+    private int readFirstWindowAfterCall(String model) throws IOException {
+        client.callMethod("ModelInfer", createRequest(model, new byte[100_000]));
+        client.callMethod("ServerLive", ServerLiveRequest.newBuilder());
+        return client.firstWindowBytes;
+    }
+
+    @Test
+    void criticalUploadsGetALargerFirstWindowUntilOneIsRefused() throws IOException {
+        assertThat(readFirstWindowAfterCall("critical")).isEqualTo(256 << 10);
+        fixture.overQuota = true;
+        assertThat(readFirstWindowAfterCall("critical")).isEqualTo(65_535);
+    }
+
+    @Test
+    void otherUploadsEndTheLargerFirstWindow() throws IOException {
+        assertThat(readFirstWindowAfterCall("critical")).isEqualTo(256 << 10);
+        assertThat(readFirstWindowAfterCall("echo")).isEqualTo(65_535);
     }
 
     @Test

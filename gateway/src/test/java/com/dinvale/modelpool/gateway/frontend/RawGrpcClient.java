@@ -47,6 +47,9 @@ final class RawGrpcClient implements AutoCloseable {
     boolean goAwayReceived;
     long receivedDataBytes;
 
+    /** The server's last SETTINGS_INITIAL_WINDOW_SIZE that has been read. */
+    int firstWindowBytes;
+
     /** The sum of the WINDOW_UPDATE frames that have been read, by stream. */
     final Map<Integer, Long> grantedBytes = new HashMap<>();
 
@@ -196,6 +199,10 @@ final class RawGrpcClient implements AutoCloseable {
         }
         if (type <= Http2FrameTypes.HEADERS && (flags & Http2Flags.END_STREAM) != 0) {
             endedStreams.add(frameStreamId);
+        }
+        for (int index = 0; type == Http2FrameTypes.SETTINGS && index < payload.length; index += 6) {
+            firstWindowBytes =
+                    payload[index + 1] == 4 ? ByteBuffer.wrap(payload).getInt(index + 2) : firstWindowBytes;
         }
         goAwayReceived |= type == Http2FrameTypes.GO_AWAY;
         if (type == Http2FrameTypes.WINDOW_UPDATE) {

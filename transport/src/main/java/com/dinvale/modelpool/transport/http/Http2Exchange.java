@@ -98,7 +98,7 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
         }
     }
 
-    private void updateWindow() {
+    void updateWindow() {
         if (bodyAllowed && !isInputEnded() && !isAborted() && getReceiveWindowBytes() < bodyBytes - receivedBytes) {
             if (!critical && !sharesWindow) {
                 sharesWindow = true;

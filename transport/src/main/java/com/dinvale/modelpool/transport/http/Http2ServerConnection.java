@@ -153,6 +153,13 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
         HttpChannels.closeAfterError(context, cause);
     }
 
+    /** Sets how much of a body a client may send before {@link ServerExchange#allowBody}. */
+    public void setFirstWindow(int windowBytes) {
+        if (changeFirstWindow(windowBytes)) {
+            List.copyOf(getStreams()).forEach(Http2Exchange::updateWindow);
+        }
+    }
+
     void refillUploadWindow(Http2Exchange exchange, boolean critical) {
         refillWindow(
                 exchange,

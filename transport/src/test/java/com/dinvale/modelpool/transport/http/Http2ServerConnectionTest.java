@@ -474,6 +474,16 @@ class Http2ServerConnectionTest {
     }
 
     @Test
+    void uploadThatALargerFirstWindowCoveredGetsItsOwnWhenThatShrinks() throws Exception {
+        loop.execute(() -> service.connection.setFirstWindow(256 << 10));
+        addFrame(HEADERS, END_HEADERS, 1, encodeHeaders("/bulk", "content-length", "200000"));
+        assertThat(readGrants()).isEmpty();
+
+        loop.execute(() -> service.connection.setFirstWindow(65_535));
+        assertThat(readGrants()).containsExactly("1: 2 MiB");
+    }
+
+    @Test
     void clientThatReadsNoAcknowledgementsIsNotRead() {
         while (!service.blocked.isDone()) {
             for (int count = 0; count < 1000; count++) {

@@ -65,7 +65,9 @@ class JsonReaderTest {
 
     private String createString(int maxPartCount) {
         return IntStream.range(0, random.nextInt(maxPartCount))
-                .mapToObj(_ -> STRING_PARTS.get(random.nextInt(STRING_PARTS.size())))
+                .mapToObj(_ -> maxPartCount > 100 && random.nextInt(200) == 0
+                        ? "x".repeat(random.nextInt(3000))
+                        : STRING_PARTS.get(random.nextInt(STRING_PARTS.size())))
                 .collect(Collectors.joining("", "\"", "\""));
     }
 
