@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 
 from history import History, Request, Sample
+from suffix_sums import SuffixSums
 from workload import MODELS
 
 Verdict = tuple[str, list[str]]
@@ -123,21 +124,22 @@ def check_latency(history: History) -> Verdict:
     return f"p99 {p99 * 1000:.0f} ms, {count_reasons(requests)}", [f"p99 is {p99:.3f} s"] if p99 > 0.18 else []
 
 
-def count_tokens(history: History, model: str, time: float) -> float:
-    """Returns the tokens that the model's quota can have produced up to time, from an arbitrary origin."""
-    if model != "limited":
-        return MODELS[model].quota_rate * time
-    rate, previous_time, token_count = MODELS[model].quota_rate, 0.0, 0.0
-    steps: list[tuple[float, float]] = []
-    for change in (change for change in history.changes if change.kind == "quota"):
+def create_token_counter(history: History, model: str) -> Callable[[float], float]:
+    """Returns a function from a time to the tokens that the model's quota can have produced, from an arbitrary origin."""
+    rate = MODELS[model].quota_rate
+    steps = [(0.0, rate)]
+    for change in (change for change in history.changes if change.kind == "quota" and model == "limited"):
         if float(change.value) == rate:  # A raise counts from its first attempt, and cancels a pending reduction.
             steps = [step for step in steps if step[0] < change.start] + [(change.start, rate)]
         else:
             steps.append((change.acknowledged + QUOTA_CHANGE_SECONDS, float(change.value)))
-    for step_time, step_rate in (step for step in steps if step[0] < time):
-        token_count += rate * (step_time - previous_time)
-        rate, previous_time = step_rate, step_time
-    return token_count + rate * (time - previous_time)
+    totals = [0.0, *itertools.accumulate(rate * (end - start) for (start, rate), (end, _) in itertools.pairwise(steps))]
+
+    def count_tokens(time: float) -> float:
+        index = bisect.bisect_left(steps, (time,)) - 1
+        return totals[index] + steps[index][1] * (time - steps[index][0])
+
+    return count_tokens
 
 
 def find_quota_excess(history: History, model: str) -> tuple[float, float]:
@@ -146,11 +148,17 @@ def find_quota_excess(history: History, model: str) -> tuple[float, float]:
     A request counts toward an interval only if it was both sent and answered within it, so delays cause no excess.
     """
     admitted = [request for request in history.requests if request.model == model and request.status in (200, 504)]
-    ends: list[float] = []
+    count_tokens = create_token_counter(history, model)
+    ends = sorted(request.received for request in admitted)
+    # For each end of an interval: the requests within it, less the tokens up to that end.
+    excesses = SuffixSums([-count_tokens(end) for end in ends])
+    first_index = len(ends)
     worst = (-float(MODELS[model].burst), 0.0)
     for request in sorted(admitted, key=lambda request: -request.sent):
-        bisect.insort(ends, count_tokens(history, model, request.received))
-        excess = max(count - end for count, end in enumerate(ends, 1)) + count_tokens(history, model, request.sent)
+        index = bisect.bisect_left(ends, request.received)
+        excesses.increment_from(index)
+        first_index = min(first_index, index)
+        excess = excesses.find_max_from(first_index) + count_tokens(request.sent)
         worst = max(worst, (excess - MODELS[model].burst, request.sent))
     return worst
 
@@ -178,11 +186,14 @@ def check_durability(history: History) -> Verdict:
     for change in history.changes:
         marker = int(change.value) if change.kind == "marker" else 0
         known.append((change.acknowledged, {"revision": change.revision, "marker": marker}))
-    violations = [
-        f"stale read: {sample}"
-        for sample in history.pool_samples
-        if any(at < sample.start and any(sample.values[key] < values[key] for key in values) for at, values in known)
-    ]
+    known.sort(key=lambda entry: entry[0], reverse=True)
+    floors = {"revision": 0, "marker": 0}
+    violations = []
+    for sample in sorted(history.pool_samples, key=lambda sample: sample.start):
+        while known and known[-1][0] < sample.start:
+            floors = {key: max(floors[key], value) for key, value in known.pop()[1].items()}
+        if any(sample.values[key] < floor for key, floor in floors.items()):
+            violations.append(f"stale read, expected at least {floors}: {sample}")
     return f"{len(history.changes)} changes, {len(history.pool_samples)} reads", violations
 
 
@@ -190,8 +201,11 @@ def check_propagation(history: History) -> Verdict:
     """P4: a worker that has reached a controller or a gateway for 5 s has every change older than that."""
     violations = []
     worst_lag = 0.0
+    changes = sorted(history.changes, key=lambda change: change.revision)
+    first_times = list(itertools.accumulate((change.acknowledged for change in reversed(changes)), min))[::-1]
     for sample in history.worker_samples:
-        missing = [c.acknowledged for c in history.changes if c.revision > sample.values["revision"]]
+        index = bisect.bisect_right(changes, sample.values["revision"], key=lambda change: change.revision)
+        missing = first_times[index : index + 1]
         faults = history.find_faults(sample.source, 0, sample.end)
         recoveries = [f.end for f in faults if f.subject == sample.source and f.kind != "cut-controllers"]
         lag = sample.start - max([min(missing, default=sample.start), *recoveries])
@@ -374,6 +388,19 @@ def check_warm_up(history: History) -> Verdict:
     return summary, violations if finished_count else ["no samples"]
 
 
+def check_recovery(history: History) -> Verdict:
+    """Reports the time from each outage to the next acknowledged change. The scenario fails if one takes over 90 s."""
+    seconds: dict[str, list[float]] = {}
+    for sample in history.recovery_samples:
+        seconds.setdefault(sample.source, []).append(sample.end - sample.start)
+    summaries = [
+        f"{description}: {len(times)} times, median {compute_percentile(times, 0.5):.1f} s, at most {max(times):.1f} s"
+        for description, times in sorted(seconds.items())
+    ]
+    disks = Counter(f"{up.subject.split('-')[0]} {up.kind}" for up in history.power_ups)
+    return f"{'; '.join(summaries)}; disks {dict(sorted(disks.items()))}", [] if seconds else ["no samples"]
+
+
 def check_scenario(history: History) -> Verdict:
     return "every node recovers, every change is acknowledged, and stored data is complete", history.errors
 
@@ -389,7 +416,8 @@ SAFETY_CHECKS: dict[str, Check] = {
     "P5 revocations": check_revocations,
     "P6 reserves": check_reserves,
 }
-SHORT_CHECKS = SAFETY_CHECKS | {"P7 outage": check_outage}
+OUTAGE_CHECKS = SAFETY_CHECKS | {"recovery": check_recovery}
+SHORT_CHECKS = OUTAGE_CHECKS | {"P7 outage": check_outage}
 # These apply to any sequence of faults. The others need the phases of Scenario.run_phases.
 GENERAL_CHECKS = SAFETY_CHECKS | {
     "P1 deadlines": check_deadlines,

@@ -128,11 +128,17 @@ class Cluster:
             status, body = self.call_http(controller, path, json.dumps({"models": list(pool.values())}), revision, 8)
             if status == 200:
                 change.acknowledged, change.revision = time.monotonic(), json.loads(body)["revision"]
-            elif status not in (0, 412, 503):
+            elif status not in (0, 412, 503) and not (kind == "approve" and status == 409 and self.lacks_workers()):
                 raise RuntimeError(f"{kind} {value}: status {status}, {body}")
             return status == 200
 
         wait_until(f"acknowledgement of {kind} {value}", attempt_change)
+
+    def lacks_workers(self) -> bool:
+        """Whether half of the workers are out, so that the rollout of a larger artifact is rightly refused."""
+        now = time.monotonic()
+        faulty_workers = {fault.subject for fault in self.history.find_faults("worker", now - 1, now)}
+        return 2 * len(faulty_workers) >= len(self.list_nodes("worker"))
 
     def signal_node(self, node: str, signal_number: int) -> None:
         os.killpg(self.nodes[node]["pid"], signal_number)
@@ -244,7 +250,9 @@ def start_cluster(
     directory: Path, installation: Path, worker_count: int, gateway_count: int, *options: str, slot_count: int = 4
 ) -> Iterator[Cluster]:
     """Starts an empty cluster in the new directory. Afterwards, stops it and saves its history there."""
-    directory.mkdir(parents=True)
+    directory.mkdir(parents=True, exist_ok=True)
+    if (directory / "cluster.json").exists():
+        raise FileExistsError(f"{directory} already holds a cluster; expected a new directory")
     launcher = installation / "bin/modelpool"
     history = History((installation / "COMMIT").read_text().strip())
     sizes = f"--workers {worker_count} --worker-slots {slot_count} --gateways {gateway_count}".split()

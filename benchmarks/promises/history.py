@@ -83,6 +83,8 @@ class History:
     replica_samples: list[Sample] = field(default_factory=list)
     warm_up_samples: list[Sample] = field(default_factory=list)
     placement_samples: list[Sample] = field(default_factory=list)  # Counts of events after each fault of the leader.
+    power_ups: list[Interval] = field(default_factory=list)  # Each outage, with what the disk held after it.
+    recovery_samples: list[Sample] = field(default_factory=list)  # From a fault to the next acknowledged change.
     load_averages: list[float] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
 

@@ -34,7 +34,7 @@ def create_pool(cluster: Cluster) -> None:
     digests = {path: digest for digest, path in (line.split("  ") for line in lines)}
     cluster.history.artifacts = {digests[path]: artifact for path, artifact in files.items()}
     entries = {name: MODELS[name].build_entry(name, digest) for name, digest in zip(MODELS, cluster.history.artifacts)}
-    entries["light"]["reserve"]["replicas"] += len(cluster.list_nodes("worker")) - 10
+    entries["light"]["reserve"]["replicas"] += max(0, len(cluster.list_nodes("worker")) - 10)
     reserves = {name: entry["reserve"]["replicas"] for name, entry in entries.items() if "reserve" in entry}
     cluster.history.reserved_replicas = reserves
     cluster.change_pool("create", "", lambda pool: pool.update(entries))
@@ -97,7 +97,7 @@ def sample_warm_up(cluster: Cluster, gateway: str) -> None:
     cluster.history.warm_up_samples.append(Sample(gateway, start, time.monotonic(), values))
 
 
-def start_observers(cluster: Cluster, stop: Event) -> list[threading.Thread]:
+def start_observers(cluster: Cluster, stop: Event, samples_warm_up: bool) -> list[threading.Thread]:
     markers = itertools.count(2)
     gateway_cycle = itertools.cycle(cluster.list_nodes("gateway"))
 
@@ -116,7 +116,7 @@ def start_observers(cluster: Cluster, stop: Event) -> list[threading.Thread]:
     actions: list[Callable[[], object]] = [
         increment_marker,
         partial(sample_replicas, cluster),
-        lambda: sample_warm_up(cluster, next(gateway_cycle)),
+        *([lambda: sample_warm_up(cluster, next(gateway_cycle))] if samples_warm_up else []),
         lambda: cluster.history.load_averages.append(os.getloadavg()[0]),
         *(partial(cluster.read_pool, controller) for controller in cluster.list_nodes("controller")),
         *(partial(sample_worker, cluster, worker) for worker in cluster.list_nodes("worker")),
@@ -140,7 +140,7 @@ def record_run(cluster: Cluster, seed: int, http2_fraction: float, run_scenario:
 
     multiprocessing.get_context("fork").Process(target=run_load_process).start()
     sender.close()
-    observers = start_observers(cluster, stop)
+    observers = start_observers(cluster, stop, os.environ.get("MODELPOOL_WARM_UP_LIMIT") != "0s")
     try:
         run_scenario(Scenario(cluster, seed, surge))
     except (OSError, RuntimeError, subprocess.CalledProcessError) as error:

@@ -98,15 +98,16 @@ class Scenario:
             cluster.run_modelpool("snapshot", "restore", "--force", "--keep-models", backup)
         cluster.expect_equal("models and keys after the forced restore", read_state(), expected_state)
 
-    def run_revocations(self) -> None:
+    def run_revocations(self, kinds: tuple[str, ...] = ("pause", "isolate", "cut-controllers")) -> None:
         """Revokes the digest that a faulty node still serves, before any rollout has replaced it."""
+        nodes_by_kind = {
+            "pause": self.gateways[:1],
+            "isolate": [self.gateways[1], *self.workers[:5]],
+            "cut-controllers": [self.gateways[2], *self.workers],
+        }
         with self.record_phase("revocations"):
-            for kind, nodes in (
-                ("pause", self.gateways[:1]),
-                ("isolate", [self.gateways[1], *self.workers[:5]]),
-                ("cut-controllers", [self.gateways[2], *self.workers]),
-            ):
-                with self.cluster.inject_fault(kind, nodes):
+            for kind in kinds:
+                with self.cluster.inject_fault(kind, nodes_by_kind[kind]):
                     self.start_rollout()
                     self.revoke_inactive_digest()
                     self.toggle_quota()
@@ -165,6 +166,13 @@ class Scenario:
             self.toggle_quota()
             fault.end = time.monotonic()
 
+    def repeat_changes(self, stop: threading.Event) -> None:
+        while not stop.wait(3):
+            self.start_rollout()
+            time.sleep(self.generator.uniform(0, 2))
+            self.revoke_inactive_digest()
+            self.toggle_quota()
+
     def run_random_faults(self, seconds: float) -> None:
         """Runs one sequence of faults for each role, and pool changes, all at the same time."""
         stop = threading.Event()
@@ -178,17 +186,10 @@ class Scenario:
                 with partition_lock if kind == "isolate" else contextlib.nullcontext():
                     self.hold_fault(kind, [generator.choice(nodes)], generator.uniform(0.2, 7))
 
-        def repeat_changes() -> None:
-            while not stop.wait(3):
-                self.start_rollout()
-                time.sleep(self.generator.uniform(0, 2))
-                self.revoke_inactive_digest()
-                self.toggle_quota()
-
         with self.record_phase("random"), ThreadPoolExecutor() as executor:
             roles = (self.gateways, self.controllers, self.workers)
             futures = [executor.submit(repeat_faults, nodes, self.generator.random()) for nodes in roles]
-            futures.append(executor.submit(repeat_changes))
+            futures.append(executor.submit(self.repeat_changes, stop))
             time.sleep(seconds)
             stop.set()
             for future in futures:
@@ -222,14 +223,6 @@ class Scenario:
                 with self.record_placement(kind):
                     self.hold_fault(kind, [self.cluster.leader], 7)
                     time.sleep(4)
-
-    def run_short_phases(self, random_seconds: float) -> None:
-        for controller in self.controllers:
-            self.cluster.copy_disk(controller)
-        self.surge.set()
-        self.run_revocations()
-        self.run_outages()
-        self.run_random_faults(random_seconds)
 
     def run_phases(self, random_seconds: float) -> None:
         for controller in self.controllers:
