@@ -126,6 +126,40 @@ class ImpairedWorkerTest {
         assertThat(world.workers).noneMatch(worker -> describeWorker(worker).impaired());
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 10", "1, 50", "3, 50"})
+    void modelsOfAWorkerThatComputesSlowlyGetTheirResults(int replicaCount, int slowdownFactor) {
+        startPool(3, replicaCount);
+        findHolder().slowdownFactor = slowdownFactor;
+        world.time.advanceBy(10 * SECOND);
+        // One of six models that loses 1% of its results makes 0.17% of all.
+        assertThat(measureResultShare(20 * SECOND)).isGreaterThan(0.9984);
+    }
+
+    @Test
+    void newLeaderGivesImpairedWorkersNoReplicas() {
+        startPool(3, 3);
+        List<WorkerNode> gray = world.workers.stream()
+                .filter(worker -> worker.spec.getZone().equals("zone-0"))
+                .toList();
+        flapLinks(gray, world.gateways, 1200 * MILLISECOND, 1200 * MILLISECOND);
+        world.time.advanceBy(15 * SECOND);
+        assertThat(gray).allMatch(worker -> describeWorker(worker).replicas().isEmpty());
+
+        Objects.requireNonNull(world.log.getLeader()).process.node.killProcess();
+        for (int step = 0; step < 200; step++) {
+            world.time.advanceBy(100 * MILLISECOND);
+            assertThat(gray)
+                    .allMatch(worker -> Objects.requireNonNull(worker.getCore())
+                            .listReplicas()
+                            .isEmpty());
+        }
+
+        faultEnded = true;
+        world.time.advanceBy(15 * SECOND);
+        assertThat(world.workers).noneMatch(worker -> describeWorker(worker).impaired());
+    }
+
     @Test
     void gatewayInsideAGrayZoneDoesNotVouchForItsWorkers() {
         startPool(2, 1);

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class LinkProber {
     private static final long TICK_NANOS = 50_000_000;
     private static final int TICKS_PER_REPORT = 5;
-    /** The leader's list expires, in case the leader has failed. */
-    private static final long EXPIRY_NANOS = 3_000_000_000L;
+    /** The leader's list expires, in case the leader has failed, but not before a successor has heard of it. */
+    private static final long EXPIRY_NANOS = 15_000_000_000L;
     /** Bounds the gateway's CPU time where many workers are suspected, as in an overload. */
     private static final int MAX_PROBES_PER_TICK = 25;
 
@@ -23,6 +23,7 @@ public final class LinkProber {
     private final Map<String, LinkProbe> probesByWorkerId = new HashMap<>();
     private final Consumer<LinkProbeReport> leader;
     private List<String> workerIds = List.of();
+    private List<String> impairedWorkerIds = List.of();
     private long expiryNanos;
     private int tickCount;
     private Scheduler.@Nullable Timer ticker;
@@ -46,6 +47,7 @@ public final class LinkProber {
         Set<String> previousIds = ticker == null ? Set.of() : Set.copyOf(workerIds);
         probesByWorkerId.values().removeIf(probe -> probe.isClosed() && !previousIds.contains(probe.workerId));
         workerIds = workers.getWorkerIdsList();
+        impairedWorkerIds = workers.getImpairedWorkerIdsList();
         expiryNanos = scheduler.getNanos() + EXPIRY_NANOS;
         if (ticker == null) {
             ticker = scheduler.scheduleRepeating(TICK_NANOS, this::onTick);
@@ -75,7 +77,7 @@ public final class LinkProber {
         }
         if (++tickCount % TICKS_PER_REPORT == 0) {
             LinkProbeReport.Builder report =
-                    LinkProbeReport.newBuilder().setIntervalNanos(TICKS_PER_REPORT * TICK_NANOS);
+                    LinkProbeReport.newBuilder().setIntervalNanos(TICKS_PER_REPORT * TICK_NANOS).addAllImpairedWorkerIds(impairedWorkerIds);
             probes.forEach(probe ->
                     report.putStalledNanosByWorkerId(probe.workerId, probe.takeStalledTickCount() * TICK_NANOS));
             leader.accept(report.build());

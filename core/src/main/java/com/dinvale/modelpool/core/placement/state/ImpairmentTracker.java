@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * gateways then probe the suspects and a sample of the pool. Only gateways for which at least half of the sample works are
  * trusted. A suspect is impaired if its links to most of those stall, or if gateways keep ejecting its replica and leave
  * most others of that model alone. At most half of the workers are impaired. One returns after a probation, which doubles
- * with each relapse.
+ * with each relapse. The gateways repeat the verdicts in their reports, which passes them on to the next leader.
  */
 public final class ImpairmentTracker {
     /** The ejections of one replica that have followed each other without a gap. */
@@ -57,6 +57,9 @@ public final class ImpairmentTracker {
     private final OverdueLoads overdueLoads;
     private final FailingModels failingModels = new FailingModels();
     private final Map<WorkerState, Examination> examinations = new LinkedHashMap<>();
+    /** The workers that an earlier leader has found impaired, and this one has yet to judge, with the time of the last report. */
+    private final Map<String, Long> inheritedNanosById = new HashMap<>();
+
     private List<WorkerState> sample = List.of();
     private ProbedWorkers probedWorkers = ProbedWorkers.getDefaultInstance();
     private ProbedWorkers publishedWorkers = probedWorkers;
@@ -106,6 +109,12 @@ public final class ImpairmentTracker {
     }
 
     public void applyReport(String gatewayId, LinkProbeReport report) {
+        for (String workerId : report.getImpairedWorkerIdsList()) {
+            Examination examination = examinations.get(findWorker(workerId));
+            if (examination == null || examination.probationNanos == 0) {
+                inheritedNanosById.put(workerId, state.getNanos());
+            }
+        }
         report.getStalledNanosByWorkerIdMap().forEach((workerId, stalledNanos) -> {
             WorkerState worker = findWorker(workerId);
             Examination examination = examinations.get(worker);
@@ -126,6 +135,10 @@ public final class ImpairmentTracker {
         overdueLoads.markOverdueReplicas();
         failingModels.removeRecoveredModels(nowNanos);
         examinations.entrySet().removeIf(entry -> isObsolete(entry.getKey(), entry.getValue()));
+        inheritedNanosById.values().removeIf(nanos -> nowNanos - nanos > THRESHOLDS.probationNanos());
+        inheritedNanosById.keySet().stream()
+                .flatMap(id -> Stream.ofNullable(findWorker(id)))
+                .forEach(this::suspectWorker);
         List<WorkerState> suspects = new ArrayList<>();
         examinations.forEach((worker, examination) -> {
             examination.stalls.updateLiveness(worker.isResponsive(), nowNanos);
@@ -147,6 +160,10 @@ public final class ImpairmentTracker {
                         .map(WorkerState::getId)
                         .distinct()
                         .toList())
+                .addAllImpairedWorkerIds(suspects.stream()
+                        .filter(WorkerState::isImpaired)
+                        .map(WorkerState::getId)
+                        .toList())
                 .build();
     }
 
@@ -162,7 +179,7 @@ public final class ImpairmentTracker {
         for (WorkerState worker : suspects) {
             Examination examination = getExamination(worker);
             if (!worker.isImpaired()) {
-                String cause = !trustedIds.isEmpty() && spareCount > 0
+                String cause = spareCount > 0
                         ? findImpairmentCause(worker, examination, trustedIds)
                         : null;
                 if (cause != null) {
@@ -206,6 +223,12 @@ public final class ImpairmentTracker {
     }
 
     private @Nullable String findImpairmentCause(WorkerState worker, Examination examination, Set<String> trustedIds) {
+        if (inheritedNanosById.remove(worker.getId()) != null) {
+            return "the previous leader has found it impaired";
+        }
+        if (trustedIds.isEmpty()) {
+            return null;
+        }
         if (examination.stalls.getScoreNanos(trustedIds) >= THRESHOLDS.impairedScoreNanos()) {
             return "its links to most gateways keep stalling";
         }
