@@ -10,6 +10,7 @@ from multiprocessing.synchronize import Event
 from typing import Any
 
 from history import Request
+
 from http2 import Http2Client
 
 CLIENT_TIMEOUT_SECONDS = 30
