@@ -7,6 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class ZoneEventTest {
+    /** With 12 workers, a zone has one or two exclusive slots, and at first no replica for the invoices. */
+    @Test
+    void requestsOfASmallPoolStayInTheirZones() {
+        ZoneExperiment experiment = new ZoneExperiment(0.03, 1);
+        experiment.advanceTo(15);
+        assertThat(experiment.computeCrossingShare(0, 15)).isLessThan(0.1);
+    }
+
     /** The scenario {@code month-end-zones} with 40 workers, and with shorter phases. */
     @Test
     void requestsStayInTheirZonesAndSurviveTheStallAndTheLossOfOne() {

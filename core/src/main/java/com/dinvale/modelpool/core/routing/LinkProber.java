@@ -76,8 +76,9 @@ public final class LinkProber {
             probes.get(index).onTick((tickCount + index) % ticksPerProbe == 0);
         }
         if (++tickCount % TICKS_PER_REPORT == 0) {
-            LinkProbeReport.Builder report =
-                    LinkProbeReport.newBuilder().setIntervalNanos(TICKS_PER_REPORT * TICK_NANOS).addAllImpairedWorkerIds(impairedWorkerIds);
+            LinkProbeReport.Builder report = LinkProbeReport.newBuilder()
+                    .setIntervalNanos(TICKS_PER_REPORT * TICK_NANOS)
+                    .addAllImpairedWorkerIds(impairedWorkerIds);
             probes.forEach(probe ->
                     report.putStalledNanosByWorkerId(probe.workerId, probe.takeStalledTickCount() * TICK_NANOS));
             leader.accept(report.build());

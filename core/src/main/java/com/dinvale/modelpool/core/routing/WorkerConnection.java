@@ -19,6 +19,7 @@ import com.dinvale.modelpool.core.routing.health.ReplicaHealth;
 import com.dinvale.modelpool.core.routing.overload.MachineLimiter;
 import com.dinvale.modelpool.core.routing.overload.MachineLimiters;
 import com.dinvale.modelpool.core.routing.selection.Replica;
+import com.dinvale.modelpool.core.routing.selection.WorkerUse;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import com.dinvale.modelpool.core.routing.state.VersionRoles;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** The router's end of one open link to a worker. It keeps the routes' replicas equal to the worker's replica table. */
 public final class WorkerConnection<P> {
     private final String workerId;
+    private final WorkerUse workerUse = new WorkerUse();
     private final RoutingContext context;
     private final RouterHost<P> host;
     private final DemandReporter demand;
@@ -301,7 +303,8 @@ public final class WorkerConnection<P> {
                     RolloutRecords.getVersion(status),
                     slots,
                     health,
-                    Objects.requireNonNull(machine));
+                    Objects.requireNonNull(machine),
+                    workerUse);
         }
 
         @Override

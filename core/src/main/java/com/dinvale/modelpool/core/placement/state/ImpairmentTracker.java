@@ -179,9 +179,7 @@ public final class ImpairmentTracker {
         for (WorkerState worker : suspects) {
             Examination examination = getExamination(worker);
             if (!worker.isImpaired()) {
-                String cause = spareCount > 0
-                        ? findImpairmentCause(worker, examination, trustedIds)
-                        : null;
+                String cause = spareCount > 0 ? findImpairmentCause(worker, examination, trustedIds) : null;
                 if (cause != null) {
                     spareCount--;
                     impairWorker(worker, examination, cause, live);

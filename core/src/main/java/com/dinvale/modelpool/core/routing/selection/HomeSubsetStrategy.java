@@ -8,9 +8,12 @@ import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * then into shared slots, and last into slow replicas. A gateway's subset thus follows its demand, and nothing is leased.
  * When a slot is known to become free sooner than further tries would take, the attempt queues there instead.
  *
- * <p>A slot's home is a gateway of its zone, if that has any. Attempts thus leave the zone only as overflow.
+ * <p>A slot's home is a gateway of its zone, if that has any. Attempts thus leave the zone only as overflow, and only
+ * if no local shared slot is idle either.
  */
 final class HomeSubsetStrategy implements DispatchStrategy {
     /** A tier plus a refusal rate orders the idle slots. Exclusive slots of other homes have tiers from 0 to 1.5. */
@@ -47,6 +51,9 @@ final class HomeSubsetStrategy implements DispatchStrategy {
 
     /** Slots that are busy for another gateway until their free time. */
     private final NavigableSet<Slot> foreignSlots = new TreeSet<>(HomeSubsetStrategy::compareFreeTimes);
+
+    /** The shared slots in this gateway's zone; empty if it has none. */
+    private final Set<Slot> localSharedSlots = new LinkedHashSet<>();
 
     private long nextSlotId;
 
@@ -85,6 +92,9 @@ final class HomeSubsetStrategy implements DispatchStrategy {
                     replica.health.isSlow() ? SLOW_TIER : tier,
                     home ? rank + penalty : 1 - rank));
             insertSlot(slots.getLast(), nowNanos, nowNanos);
+            if (slots.getLast().tier == SHARED_TIER && !gateway.getZone().isEmpty()) {
+                localSharedSlots.add(slots.getLast());
+            }
         }
         slotsByReplica.put(replica, slots);
     }
@@ -92,6 +102,7 @@ final class HomeSubsetStrategy implements DispatchStrategy {
     @Override
     public void removeReplica(Replica replica) {
         getSlots(replica).forEach(Slot::detach);
+        getSlots(replica).forEach(localSharedSlots::remove);
         slotsByReplica.remove(replica);
     }
 
@@ -103,6 +114,9 @@ final class HomeSubsetStrategy implements DispatchStrategy {
         long roundTripNanos = gateway.roundTrip.getMeanNanos();
         boolean searching = criteria.getRefusalCount() < THRESHOLDS.maxCriticalRefusals();
         Slot idle = findAccepted(idleSlots, criteria, nowNanos);
+        if (idle != null && gateway.isRemote(idle.replica.zone) && criteria.getRefusalCount() == 0) {
+            idle = Objects.requireNonNullElse(findIdleLocalSharedSlot(criteria, nowNanos), idle);
+        }
         if (idle != null && idle.tier == HOME_TIER && !idle.replica.health.isSuspect() && searching) {
             return createTarget(idle, 0, roundTripNanos);
         }
@@ -126,6 +140,18 @@ final class HomeSubsetStrategy implements DispatchStrategy {
                         || !searching
                 ? queued
                 : createTarget(idle, 0, Math.min(queueNanos, roundTripNanos + searchNanos));
+    }
+
+    /** A busy one is left out, because preempting its request would waste the capacity of the idle exclusive slots. */
+    private @Nullable Slot findIdleLocalSharedSlot(ReplicaCriteria criteria, long nowNanos) {
+        return localSharedSlots.stream()
+                .limit(THRESHOLDS.minPoolCount())
+                .filter(slot -> slot.isIdle(nowNanos)
+                        && slot.replica.hasIdleSharedSlot()
+                        && !slot.replica.health.isSuspect()
+                        && slot.isAccepted(criteria, nowNanos))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the first slot that {@code criteria} accepts, preferably one whose replica is not suspect. */
@@ -249,6 +275,10 @@ final class HomeSubsetStrategy implements DispatchStrategy {
 
         boolean isOwn() {
             return replica.getAttemptCount(index) > 0;
+        }
+
+        boolean isIdle(long nowNanos) {
+            return !isOwn() && freeNanos - nowNanos <= 0;
         }
 
         boolean isAccepted(ReplicaCriteria criteria, long nowNanos) {

@@ -46,6 +46,8 @@ public final class Replica {
     public final ReplicaHealth health;
     public final MachineLimiter machine;
 
+    private final WorkerUse workerUse;
+
     /** By slot index: attempts that the worker has not answered, also those whose call has ended. */
     private final int[] attemptCounts;
 
@@ -59,7 +61,9 @@ public final class Replica {
             ReplicaVersion version,
             Slots slots,
             ReplicaHealth health,
-            MachineLimiter machine) {
+            MachineLimiter machine,
+            WorkerUse workerUse) {
+        this.workerUse = workerUse;
         this.model = model;
         this.workerId = workerId;
         this.zone = zone;
@@ -106,6 +110,11 @@ public final class Replica {
         return inFlightCount;
     }
 
+    /** Whether this gateway's attempts for all models leave one of the worker's shared slots idle. */
+    boolean hasIdleSharedSlot() {
+        return workerUse.sharedAttemptCount < slots.sharedCount;
+    }
+
     int getAttemptCount(int slotIndex) {
         return attemptCounts[slotIndex];
     }
@@ -113,6 +122,7 @@ public final class Replica {
     void addAttemptCount(int slotIndex, int change) {
         attemptCounts[slotIndex] += change;
         inFlightCount += change;
+        workerUse.sharedAttemptCount += slotIndex >= slots.exclusiveCount ? change : 0;
         model.addInFlightCount(change);
     }
 }
