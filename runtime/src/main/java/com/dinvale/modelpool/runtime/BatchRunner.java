@@ -21,8 +21,8 @@ final class BatchRunner {
         acceptsUndeclared = runtime == ModelRuntime.PROCESS;
     }
 
-    ModelProtocol.Suspension getSuspension() {
-        return model.getSuspension();
+    Model getModel() {
+        return model;
     }
 
     /** Gives each of {@code members} its outcome. {@code control} has begun the batch. {@code joins}: they may run as one. */
@@ -53,6 +53,7 @@ final class BatchRunner {
             }
         }
         try {
+            model.beginBatch(control);
             if (joins && valid.size() > 1) {
                 joiner.runBatch(valid, control);
             } else if (!valid.isEmpty()) {
@@ -60,6 +61,8 @@ final class BatchRunner {
             }
         } catch (RuntimeException | LinkageError | OutOfMemoryError e) {
             valid.forEach(member -> member.setError(e));
+        } finally {
+            model.endBatch(control);
         }
         // A cancelled batch has no result, and its thread may be too starved to hold a lock.
         if (!control.isCancelled()) {

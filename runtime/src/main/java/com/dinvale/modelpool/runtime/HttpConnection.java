@@ -5,13 +5,12 @@ import static java.net.HttpURLConnection.HTTP_NO_CONTENT;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.net.UnixDomainSocketAddress;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -22,14 +21,18 @@ import java.util.Map;
  * A blocking HTTP/1.1 connection on a Unix socket, which the JDK's client cannot use. Bodies stay off the heap. Confined
  * to one thread, except for {@link #shutdownOutput}.
  */
-final class HttpConnection implements Closeable {
+final class HttpConnection implements AutoCloseable {
     private static final int BUFFER_BYTES = 16 << 10;
     private static final int MAX_HEADER_COUNT = 100;
 
     /** JSON takes several bytes for each byte of a tensor. */
     private static final int MAX_BODY_BYTES = 4 * ModelProtocol.MAX_BODY_BYTES;
 
-    private final SocketChannel socket;
+    private final UnixSocket socket;
+
+    /** Holds small parts of a request, so that they share a system call, and then each read of the response. */
+    private final NativeBlock transfer;
+
     private final ByteBuffer input = ByteBuffer.allocate(BUFFER_BYTES).flip();
     private boolean reusable = true;
     private boolean answered;
@@ -38,7 +41,8 @@ final class HttpConnection implements Closeable {
     record Response(int status, Map<String, String> headers, ByteBuffer body) {}
 
     HttpConnection(Path path) throws IOException {
-        socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
+        socket = new UnixSocket(path.toString());
+        transfer = new NativeBlock(BUFFER_BYTES);
     }
 
     boolean isReusable() {
@@ -47,14 +51,7 @@ final class HttpConnection implements Closeable {
 
     /** Returns whether the server has neither sent anything since the last response nor closed the connection. */
     boolean isIdle() {
-        try {
-            socket.configureBlocking(false);
-            boolean idle = fillInput() && !input.hasRemaining();
-            socket.configureBlocking(true);
-            return idle;
-        } catch (IOException e) {
-            return false;
-        }
+        return !input.hasRemaining() && !socket.waitForInput(0);
     }
 
     /** Returns whether any byte of a response to the last request has arrived. */
@@ -66,23 +63,50 @@ final class HttpConnection implements Closeable {
     Response sendRequest(String methodAndPath, String headerLines, List<ByteBuffer> body, Arena arena)
             throws IOException {
         answered = false;
-        ByteBuffer[] parts = new ByteBuffer[body.size() + 1];
-        long remainingBytes = 0;
-        for (int index = 0; index < body.size(); index++) {
-            parts[index + 1] = body.get(index).duplicate();
-            remainingBytes += body.get(index).remaining();
+        long bodyBytes = 0;
+        for (ByteBuffer part : body) {
+            bodyBytes += part.remaining();
         }
-        parts[0] = ByteBuffer.wrap((methodAndPath + " HTTP/1.1\r\nHost: localhost\r\n" + headerLines
-                        + "Content-Length: " + remainingBytes + "\r\n\r\n")
-                .getBytes(ISO_8859_1));
-        for (remainingBytes += parts[0].remaining(); remainingBytes > 0; ) {
-            remainingBytes -= socket.write(parts);
+        transfer.bytes.clear();
+        writeBytes(ByteBuffer.wrap((methodAndPath + " HTTP/1.1\r\nHost: localhost\r\n" + headerLines
+                        + "Content-Length: " + bodyBytes + "\r\n\r\n")
+                .getBytes(ISO_8859_1)));
+        for (ByteBuffer part : body) {
+            writeBytes(part);
         }
+        flushBytes();
+        socket.waitForInput(-1);
         Response response = readResponse(arena);
         while (response.status() < HTTP_OK) {
             response = readResponse(arena);
         }
         return response;
+    }
+
+    private void writeBytes(ByteBuffer source) throws IOException {
+        if (source.isDirect() && source.remaining() > BUFFER_BYTES) {
+            flushBytes();
+            try {
+                socket.sendBytes(MemorySegment.ofBuffer(source).address(), source.remaining());
+            } finally {
+                Reference.reachabilityFence(source);
+            }
+            return;
+        }
+        ByteBuffer target = transfer.bytes;
+        for (int offset = source.position(); offset < source.limit(); ) {
+            if (!target.hasRemaining()) {
+                flushBytes();
+            }
+            int byteCount = Math.min(source.limit() - offset, target.remaining());
+            target.put(target.position(), source, offset, byteCount).position(target.position() + byteCount);
+            offset += byteCount;
+        }
+    }
+
+    private void flushBytes() throws IOException {
+        socket.sendBytes(transfer.address, transfer.bytes.position());
+        transfer.bytes.clear();
     }
 
     private Response readResponse(Arena arena) throws IOException {
@@ -142,10 +166,9 @@ final class HttpConnection implements Closeable {
         int bufferedBytes = Math.min(input.remaining(), target.remaining());
         target.put(input.array(), input.position(), bufferedBytes);
         input.position(input.position() + bufferedBytes);
-        while (target.hasRemaining()) {
-            if (socket.read(target) < 0) {
-                throw new EOFException("the connection was closed within the response");
-            }
+        if (target.hasRemaining()) {
+            socket.receiveAtLeast(MemorySegment.ofBuffer(target).address(), target.remaining(), target.remaining());
+            target.position(target.limit());
         }
     }
 
@@ -169,23 +192,21 @@ final class HttpConnection implements Closeable {
 
     /** Returns false at the end of the stream. */
     private boolean fillInput() throws IOException {
-        boolean open = socket.read(input.compact()) >= 0;
-        input.flip();
-        answered |= open;
-        return open;
+        int byteCount = socket.receiveBytes(transfer.address, BUFFER_BYTES - input.remaining());
+        input.compact().put(input.position(), transfer.bytes, 0, byteCount);
+        input.limit(input.position() + byteCount).position(0);
+        answered |= byteCount > 0;
+        return byteCount > 0;
     }
 
     /** Tells the server that nobody awaits the response, and still shows when it has finished. */
     void shutdownOutput() {
-        try {
-            socket.shutdownOutput();
-        } catch (IOException expected) {
-            // The connection is closed already.
-        }
+        socket.shutdownOutput();
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
+        transfer.close();
         socket.close();
     }
 }

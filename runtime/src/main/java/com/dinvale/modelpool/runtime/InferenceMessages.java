@@ -24,12 +24,12 @@ import java.io.StringReader;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.LongStream;
 
 /** The client's side of the Open Inference Protocol's REST bodies, with or without its binary tensor extension. */
 final class InferenceMessages {
@@ -179,10 +179,10 @@ final class InferenceMessages {
 
     /** Returns whether {@code response} has {@code id} near its start; its outputs may be too large to read twice. */
     static boolean hasId(ByteBuffer response, String id) {
+        byte[] start = new byte[Math.min(response.limit(), MAX_ID_OFFSET)];
+        response.get(0, start);
         // The decoder of a BoundedJsonReader reads ahead, and would refuse the binary data after the JSON.
-        JsonReader reader = new JsonReader(new StringReader(ISO_8859_1
-                .decode(response.slice(0, Math.min(response.limit(), MAX_ID_OFFSET)))
-                .toString()));
+        JsonReader reader = new JsonReader(new StringReader(new String(start, ISO_8859_1)));
         try {
             reader.beginObject();
             while (!reader.nextName().equals("id")) {
@@ -280,12 +280,14 @@ final class InferenceMessages {
                     }
                 }
                 case "shape" -> {
-                    LongStream.Builder dimensions = LongStream.builder();
-                    for (reader.beginArray(); reader.hasNext(); ) {
-                        dimensions.add(reader.nextLong());
+                    shape = new long[0];
+                    // A tensor rejects a rank above its limit.
+                    for (reader.beginArray(); reader.hasNext() && shape.length <= Tensor.MAX_RANK; ) {
+                        shape = Arrays.copyOf(shape, shape.length + 1);
+                        shape[shape.length - 1] = reader.nextLong();
                     }
+                    Tensor.countElements(name, shape);
                     reader.endArray();
-                    shape = dimensions.build().toArray();
                 }
                 case "parameters" -> parameterReader.readValues(reader, parameters);
                 default -> reader.skipValue();

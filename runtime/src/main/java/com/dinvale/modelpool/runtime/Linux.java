@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
@@ -135,9 +136,17 @@ public final class Linux {
 
     /** Returns false if the thread has exited or the kernel refuses. */
     public static boolean setAffinity(int threadId, BitSet cpus) {
+        return setAffinity(List.of(threadId), cpus);
+    }
+
+    static boolean setAffinity(Collection<Integer> threadIds, BitSet cpus) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment mask = arena.allocateFrom(JAVA_LONG, cpus.toLongArray());
-            return callFunction(SCHED_SETAFFINITY, threadId, mask.byteSize(), mask.address()) == 0;
+            boolean applied = true;
+            for (int threadId : threadIds) {
+                applied &= callFunction(SCHED_SETAFFINITY, threadId, mask.byteSize(), mask.address()) == 0;
+            }
+            return applied;
         }
     }
 

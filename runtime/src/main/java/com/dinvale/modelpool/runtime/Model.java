@@ -25,6 +25,17 @@ interface Model {
         }
     }
 
+    /** Precedes the requests of a batch, on their thread. */
+    default void beginBatch(RequestControl control) {}
+
+    /** Follows every {@link #beginBatch}. */
+    default void endBatch(RequestControl control) {}
+
+    /** Returns how other processes have lately spent the time for which they computed its requests. */
+    default ProgramMeter.Shares getDelegatedShares() {
+        return ProgramMeter.Shares.NONE;
+    }
+
     /** Returns inputs that match the signature. */
     List<Tensor> createWarmUpInputs();
 

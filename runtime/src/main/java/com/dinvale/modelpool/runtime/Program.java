@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,10 +48,17 @@ final class Program {
     private final Thread monitor;
     private final Process process;
 
-    /** Whether the request of each thread, by its id, holds a slot. */
-    private final Map<Integer, Boolean> requests = new HashMap<>();
+    private final ProgramThreads threads = new ProgramThreads();
+    private final ProgramMeter meter =
+            new ProgramMeter(System::nanoTime, id -> ProcessTree.readFile(id, "task/" + id + "/schedstat"));
 
-    private BitSet cpus = new BitSet();
+    /** The slots that a batch holds, and their CPUs; none while it is suspended. */
+    private record Grant(int slotCount, BitSet cpus) {}
+
+    /** By the id of the batch's thread. */
+    private final Map<Integer, Grant> requests = new HashMap<>();
+
+    private int heldSlotCount;
     private boolean stopped;
 
     /** Null while the program loads. */
@@ -94,9 +100,13 @@ final class Program {
         started.complete(this);
     }
 
-    /** The request on thread {@code threadId} has begun, or has lost or regained its slot. */
-    synchronized void setRequestRunning(int threadId, boolean running) {
-        requests.put(threadId, running);
+    /** The batch on thread {@code threadId} has begun, or has lost or regained its slots. */
+    synchronized void setHeldSlots(int threadId, int slotCount) {
+        if (requests.put(threadId, readGrant(threadId, slotCount)) != null || slotCount == 0) {
+            // The worker may have moved the other batches too. A preemption must reach even the newest thread.
+            requests.replaceAll((id, grant) -> readGrant(id, grant.slotCount));
+            threads.listThreads(listProcesses());
+        }
         applyRequests();
         if (monitorIdle) {
             monitorIdle = false;
@@ -109,8 +119,15 @@ final class Program {
         memory.addInputs(byteCount);
     }
 
-    synchronized void removeRequest(int threadId, long byteCount) {
+    void removeInputs(long byteCount) {
         memory.removeInputs(byteCount);
+    }
+
+    ProgramMeter.Shares getShares() {
+        return meter.getShares();
+    }
+
+    synchronized void removeBatch(int threadId) {
         if (cpuBudget == null) {
             cpuBudget = new BackgroundCpuBudget(System::nanoTime, BackgroundCpuBudget.readCpuNanos(listProcesses()));
         }
@@ -118,28 +135,29 @@ final class Program {
         applyRequests();
     }
 
-    /** The worker binds each request thread to the CPUs of its slot, and the program follows these threads. */
+    /** The worker binds each request thread to the CPUs of its slots, and the program follows these threads. */
+    private static Grant readGrant(int threadId, int slotCount) {
+        return new Grant(slotCount, slotCount > 0 ? Linux.getAffinity(threadId) : new BitSet());
+    }
+
     private void applyRequests() {
         BitSet heldCpus = new BitSet();
-        requests.forEach((threadId, running) -> heldCpus.or(running ? Linux.getAffinity(threadId) : new BitSet()));
-        if (!heldCpus.isEmpty()) {
-            bindTree(heldCpus);
+        heldSlotCount = 0;
+        for (Grant grant : requests.values()) {
+            heldCpus.or(grant.cpus);
+            heldSlotCount += grant.slotCount;
         }
+        if (!heldCpus.isEmpty()) {
+            threads.bindThreads(heldCpus);
+        }
+        meter.setHeldSlotCount(heldSlotCount);
         if (cpuBudget != null) {
-            cpuBudget.setHeldSlotCount(Collections.frequency(requests.values(), true));
+            cpuBudget.setHeldSlotCount(heldSlotCount);
         }
         boolean stop = (!requests.isEmpty() || cpuBudgetExhausted) && heldCpus.isEmpty();
         if (stop != stopped) {
             stopped = stop;
             sendSignal(stop ? Linux.SIGSTOP : Linux.SIGCONT);
-        }
-    }
-
-    private void bindTree(BitSet next) {
-        if (!next.equals(cpus)) {
-            cpus = next;
-            // What a thread starts during this one listing may keep the previous CPUs until the next change.
-            listProcesses().forEach(child -> ProcessTree.listThreads(child).forEach(id -> Linux.setAffinity(id, next)));
         }
     }
 
@@ -163,7 +181,9 @@ final class Program {
         List<Integer> pids = List.of();
         long sampledCpuNanos = -1;
         long treeCpuNanos = 0;
+        long listedNanos = runningNanos - TICK_NANOS;
         boolean stoppedByOthers = false;
+        boolean listingDue = false;
         for (int skippedCount = 0; ; ) {
             long cpuNanos = Linux.sumProcessCpuNanos(pids);
             boolean active = cpuNanos != sampledCpuNanos;
@@ -182,6 +202,12 @@ final class Program {
                 if (stoppedByOthers && clock.getNanos() - runningNanos > STOPPED_TIMEOUT_NANOS) {
                     ReplicaExit.exitProcess(ModelProtocol.STOPPED_STATUS, "");
                 }
+            }
+            listingDue |= active;
+            if (listingDue && clock.getNanos() - listedNanos >= TICK_NANOS) {
+                listingDue = false;
+                listedNanos = clock.getNanos();
+                meter.sampleThreads(threads.listThreads(pids));
             }
             if (active || cpuBudgetExhausted || !process.isAlive() || ++skippedCount == IDLE_TICK_COUNT) {
                 skippedCount = 0;
@@ -241,7 +267,7 @@ final class Program {
     }
 
     private synchronized boolean beginIdleWait() {
-        monitorIdle = !requests.containsValue(true);
+        monitorIdle = heldSlotCount == 0;
         return monitorIdle;
     }
 
@@ -256,6 +282,7 @@ final class Program {
     /** The program has answered that it is ready. */
     void recordReadiness() {
         permanentPids.addAll(listProcesses());
+        threads.listThreads(listProcesses());
     }
 
     /** The program has answered further calls, so a child for the connection of the first has had time to exit. */
@@ -294,7 +321,7 @@ final class Program {
     /** The slot of the last request may since have become another model's. */
     private synchronized void releaseIdleCpus() {
         if (requests.isEmpty()) {
-            bindTree(Linux.getAffinity(controlThreadId));
+            threads.bindThreads(Linux.getAffinity(controlThreadId));
         }
     }
 

@@ -36,6 +36,7 @@ final class ProgramModel implements Model {
     private final Program program;
     private final ReadinessMonitor readinessMonitor;
     private final String modelPath;
+    private final String inferenceCall;
     private final Signature signature;
     private final boolean binary;
     private final Deque<HttpConnection> idleConnections = new ConcurrentLinkedDeque<>();
@@ -59,6 +60,7 @@ final class ProgramModel implements Model {
                 archive.allowsOpenForWriting());
         modelPath =
                 "/v2/models/" + URLEncoder.encode(manifest.modelName(), UTF_8).replace("+", "%20");
+        inferenceCall = "POST " + modelPath + "/infer";
         waitUntilReady();
         program.recordReadiness();
         JsonObject server = getObject("/v2");
@@ -146,23 +148,39 @@ final class ProgramModel implements Model {
     }
 
     @Override
+    public void beginBatch(RequestControl control) {
+        readinessMonitor.beginRequest();
+        control.setSuspensionHandler(
+                suspended -> program.setHeldSlots(control.getThreadId(), suspended ? 0 : control.getSlotCount()));
+    }
+
+    @Override
+    public void endBatch(RequestControl control) {
+        readinessMonitor.endRequest();
+        control.setSuspensionHandler(null);
+        program.removeBatch(control.getThreadId());
+    }
+
+    @Override
+    public ProgramMeter.Shares getDelegatedShares() {
+        return program.getShares();
+    }
+
+    @Override
     public void runInference(TensorBatch request, RequestControl control, OutputSink sink) {
         try (Arena arena = Arena.ofConfined()) {
             String id = Long.toString(requestCount.incrementAndGet());
             List<ByteBuffer> body = InferenceMessages.encodeRequest(id, request, binary, arena);
             HttpConnection.Response response;
-            long inputBytes = request.tensors().stream()
-                    .mapToLong(input -> input.getData().remaining())
-                    .sum();
+            long inputBytes = 0;
+            for (Tensor input : request.tensors()) {
+                inputBytes += input.getByteCount();
+            }
             program.addInputs(inputBytes);
-            readinessMonitor.beginRequest();
-            control.setSuspensionHandler(suspended -> program.setRequestRunning(control.getThreadId(), !suspended));
             try {
                 response = sendInference(id, body, control, arena);
             } finally {
-                readinessMonitor.endRequest();
-                control.setSuspensionHandler(null);
-                program.removeRequest(control.getThreadId(), inputBytes);
+                program.removeInputs(inputBytes);
             }
             readinessMonitor.recordOutcome(response.status() >= 500);
             if (response.status() == 200) {
@@ -184,59 +202,52 @@ final class ProgramModel implements Model {
      */
     private HttpConnection.Response sendInference(String id, List<ByteBuffer> body, RequestControl control, Arena arena)
             throws IOException {
-        HttpConnection idle = takeIdleConnection();
-        if (idle != null) {
+        HttpConnection idle = idleConnections.poll();
+        if (idle != null && !idle.isIdle()) {
+            idle.close();
+            idle = null;
+        }
+        for (boolean reused = idle != null; ; reused = false) {
+            HttpConnection connection = reused ? Objects.requireNonNull(idle) : new HttpConnection(socket);
+            boolean reusable = false;
             try {
-                HttpConnection.Response response = sendInference(idle, id, body, control, arena);
-                if (response.status() != 200 || InferenceMessages.hasId(response.body(), id)) {
+                HttpConnection.Response response = postRequest(connection, body, control, arena);
+                boolean identified = response.status() == 200 && InferenceMessages.hasId(response.body(), id);
+                // Without ids, a surplus response could not be distinguished from the next request's.
+                reusable = identified && connection.isReusable();
+                if (!reused || identified || response.status() != 200) {
                     return response;
                 }
             } catch (IOException e) {
-                if (idle.isAnswered()) {
+                if (!reused || connection.isAnswered()) {
                     throw e;
+                }
+            } finally {
+                if (reusable) {
+                    idleConnections.push(connection);
+                } else {
+                    connection.close();
                 }
             }
         }
-        control.throwIfCancelled();
-        return sendInference(new HttpConnection(socket), id, body, control, arena);
     }
 
-    private @Nullable HttpConnection takeIdleConnection() throws IOException {
-        HttpConnection connection = idleConnections.poll();
-        if (connection == null || connection.isIdle()) {
-            return connection;
-        }
-        connection.close();
-        return null;
-    }
-
-    private HttpConnection.Response sendInference(
-            HttpConnection connection, String id, List<ByteBuffer> body, RequestControl control, Arena arena)
-            throws IOException {
+    private HttpConnection.Response postRequest(
+            HttpConnection connection, List<ByteBuffer> body, RequestControl control, Arena arena) throws IOException {
         String headerLines = binary
                 ? "Content-Type: application/octet-stream\r\nInference-Header-Content-Length: "
                         + body.getFirst().remaining() + "\r\n"
                 : "Content-Type: application/json\r\n";
-        boolean reusable = false;
         control.setCancelHandler(connection::shutdownOutput);
+        HttpConnection.Response response;
         try {
             control.throwIfCancelled();
-            HttpConnection.Response response =
-                    connection.sendRequest("POST " + modelPath + "/infer", headerLines, body, arena);
-            control.setCancelHandler(null);
-            control.throwIfCancelled();
-            // Without ids, a surplus response could not be distinguished from the next request's.
-            reusable =
-                    connection.isReusable() && response.status() == 200 && InferenceMessages.hasId(response.body(), id);
-            return response;
+            response = connection.sendRequest(inferenceCall, headerLines, body, arena);
         } finally {
             control.setCancelHandler(null);
-            if (reusable) {
-                idleConnections.push(connection);
-            } else {
-                connection.close();
-            }
         }
+        control.throwIfCancelled();
+        return response;
     }
 
     private static void writeResult(HttpConnection.Response response, OutputSink sink, Arena arena) {

@@ -50,11 +50,7 @@ final class RequestControl {
         timerNanos = 0;
         timerLimitNanos = Long.MAX_VALUE;
         timerUpdateNanos = System.nanoTime();
-    }
-
-    /** Precedes {@link #beginRequest}: the request's CPU time counts from this value of the thread's clock. */
-    synchronized void setStartCpuNanos(long nanos) {
-        startCpuNanos = nanos;
+        startCpuNanos = timed ? 0 : ThreadCounters.getCurrent().readThreadCpuNanos(threadId);
     }
 
     synchronized void cancelRequest(long number) {

@@ -41,8 +41,9 @@ final class RequestLoop {
             return;
         }
         BatchRunner runner = runnerSupplier.get();
-        meter.startBatch(runner.getSuspension());
-        control.beginRequest(number, body.getInt(), runner.getSuspension() != ModelProtocol.Suspension.SIGNAL);
+        meter.startBatch(runner.getModel().getSuspension());
+        control.beginRequest(
+                number, body.getInt(), runner.getModel().getSuspension() != ModelProtocol.Suspension.SIGNAL);
         boolean joins = body.getInt() != 0;
         int memberCount = body.getInt();
         int offset = body.position() + memberCount * Integer.BYTES;
@@ -59,7 +60,7 @@ final class RequestLoop {
             }
         }
         members.clear();
-        meter.finishBatch();
+        meter.finishBatch(runner.getModel().getDelegatedShares());
         channel.sendReplies(meter.getCpuNanos(), meter.getBlockedNanos());
     }
 

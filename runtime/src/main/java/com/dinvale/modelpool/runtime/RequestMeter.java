@@ -40,7 +40,6 @@ final class RequestMeter implements AutoCloseable {
     void startBatch(Suspension next) {
         suspension = next;
         if (next == Suspension.SIGNAL) {
-            control.setStartCpuNanos(totalCpuNanos);
             startSwitchCount = counters.countVoluntarySwitches();
         }
         if (next != Suspension.TIMER) {
@@ -49,22 +48,31 @@ final class RequestMeter implements AutoCloseable {
         }
     }
 
-    void finishBatch() {
+    void finishBatch(ProgramMeter.Shares delegatedShares) {
         long previousCpuNanos = totalCpuNanos;
         totalCpuNanos = counters.readThreadCpuNanos(0);
         cpuNanos = totalCpuNanos - previousCpuNanos;
         // The timer stops at the time that the model has asked for, however late the thread wakes.
-        long idleNanos =
-                (suspension == Suspension.SIGNAL ? System.nanoTime() - startNanos : control.getCostNanos()) - cpuNanos;
-        if (idleNanos <= 0
-                || (suspension == Suspension.SIGNAL && counters.countVoluntarySwitches() == startSwitchCount)) {
+        long elapsedNanos = suspension == Suspension.SIGNAL ? System.nanoTime() - startNanos : control.getCostNanos();
+        blockedNanos = Math.max(0, elapsedNanos - cpuNanos);
+        if (suspension == Suspension.DELEGATED) {
+            // A program's threads that wait only for one another use the slots fully, and so leave no remainder.
+            long programNanos = Math.min(blockedNanos, (long) (delegatedShares.cpuShare() * (double) elapsedNanos));
+            cpuNanos += programNanos;
+            reduceBlockedTime(programNanos);
+            reduceBlockedTime((long) (delegatedShares.waitShare() * (double) elapsedNanos));
+        } else if (suspension == Suspension.SIGNAL
+                && blockedNanos > 0
+                && counters.countVoluntarySwitches() == startSwitchCount) {
             blockedNanos = 0;
-        } else if (suspension == Suspension.TIMER) {
-            blockedNanos = idleNanos;
-        } else {
-            blockedNanos =
-                    Math.max(0, idleNanos - (counters.readRunQueueNanos(schedstatDescriptor) - startRunQueueNanos));
         }
+        if (suspension != Suspension.TIMER && blockedNanos > 0) {
+            reduceBlockedTime(counters.readRunQueueNanos(schedstatDescriptor) - startRunQueueNanos);
+        }
+    }
+
+    private void reduceBlockedTime(long nanos) {
+        blockedNanos -= Math.min(blockedNanos, nanos);
     }
 
     long getCpuNanos() {

@@ -5,7 +5,7 @@ import java.util.BitSet;
 
 /** Keeps one CPU busy until it is closed. */
 final class CpuStarvation implements AutoCloseable {
-    private static final int CPU = Linux.getAffinity().length() - 1;
+    static final int CPU = Linux.getAffinity().length() - 1;
 
     /**
      * A shell command that never ends, and gets that CPU only while it is otherwise idle. It sets its affinity in a loop,

@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -122,6 +123,32 @@ class ModelProcessTest {
                     .endsWith(HexFormat.of().formatHex(expected.digest(new byte[inputBytes + index])));
             output.release();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "2, false"})
+    void onlyShortQueuedRequestsShareAHandOver(int computeMillis, boolean expectedSharing) throws IOException {
+        String header = "{\"compute_ms\": " + computeMillis + ", \"compute\": \"wait\"}";
+        worker.loadModel(worker.createModel("model", header));
+        int maxBatchSize = 0;
+
+        for (int round = 0; round < (expectedSharing ? 1000 : 10) && maxBatchSize < 2; round++) {
+            List<CompletableFuture<WorkerFixture.Reply>> replies = new ArrayList<>();
+            worker.runOnLoop(_ -> IntStream.range(0, 6)
+                    .forEach(index ->
+                            replies.add(worker.sendRequest("model", Tensor.createBytes("input", new byte[index])))));
+            for (int index = 0; index < replies.size(); index++) {
+                WorkerFixture.Reply reply = replies.get(index).join();
+                MessageDigest expected = Digests.createSha256();
+                expected.update(header.getBytes(UTF_8));
+                assertThat(UTF_8.decode(reply.outputs().getFirst().getData()).toString())
+                        .endsWith(HexFormat.of().formatHex(expected.digest(new byte[index])));
+                maxBatchSize =
+                        Math.max(maxBatchSize, reply.message().getCompleted().getBatchSize());
+            }
+        }
+
+        assertThat(maxBatchSize > 1).isEqualTo(expectedSharing);
     }
 
     @Test

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
@@ -228,6 +229,41 @@ class ProgramResourcesTest extends ProgramFixture {
         waitUntil("a peak", () -> worker.getPeakMemoryBytes("model") > 0);
 
         assertThat(worker.getPeakMemoryBytes("model")).isGreaterThanOrEqualTo(expectedMib << 20);
+    }
+
+    @Test
+    void waitOfAProgramsThreadIsNoCostOfTheModel() throws IOException {
+        loadProgram("");
+        // It sets its affinity in a loop, because the model process sets it too.
+        String spinCommand = "python3 -c 'import os, time; end = time.time() + 1\nwhile time.time() < end:"
+                + " os.sched_setaffinity(0, [" + CpuStarvation.CPU + "])'";
+
+        Completed starved;
+        try (CpuStarvation _ = new CpuStarvation()) {
+            starved = sendCommand(spinCommand).join().message().getCompleted();
+        }
+        Completed blocked = sendCommand("sleep 1").join().message().getCompleted();
+
+        assertThat(starved.getCpuWaitNanos()).isGreaterThan(starved.getServiceNanos() / 3);
+        assertThat(blocked.getServiceNanos() - blocked.getCpuWaitNanos()).isGreaterThan(700_000_000);
+    }
+
+    @Test
+    void programHasTheCpusOfTheSlotsThatItHolds() throws IOException {
+        int cpuCount = Linux.getAffinity().cardinality();
+        assumeTrue(cpuCount > 2);
+        worker.close();
+        worker = new WorkerFixture(directory, cpuCount);
+        loadProgram("");
+        String countCpus = "python3 -c \"import os; print(max(len(os.sched_getaffinity(int(id)))"
+                + " for id in os.listdir('/proc/$PPID/task')), end='')\"";
+
+        var earlier = sendCommand("until [ -e ~/done ]; do sleep 0.01; done");
+        waitForDescendants("until [ -e ~/done ]; do sleep 0.01; done");
+
+        assertThat(runCommand("sleep 0.4; " + countCpus)).isEqualTo("2");
+        assertThat(runCommand("touch ~/done; sleep 0.6; " + countCpus)).isEqualTo("1");
+        assertThat(earlier.join().outputs()).hasSize(1);
     }
 
     @Test

@@ -44,10 +44,13 @@ class SpareProcessTest {
     }
 
     @Test
-    void loadTakesTheSpareOfItsKindAndAnotherFollows() throws IOException {
+    void loadTakesTheSpareOfItsKindAndAnotherFollows(@TempDir Path directory) throws IOException {
         ProcessHandle spare = worker.startSpare(model);
 
-        worker.loadModel(worker.createModel("other-kind", HEADER).setMemoryBytes(32 << 20));
+        worker.loadModel(
+                WorkerFixture.createModel("other-kind", OnnxModels.writeLookup(directory.resolve("other-kind")))
+                        .setRuntime("onnx")
+                        .setMemoryBytes(128 << 20));
         assertThat(worker.hasSpares()).isTrue();
         worker.loadModel(model);
         assertServes("model");

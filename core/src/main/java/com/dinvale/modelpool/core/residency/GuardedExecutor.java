@@ -28,7 +28,12 @@ final class GuardedExecutor<P> implements ReplicaExecutor<P> {
     @Override
     public Execution execute(BitSet slotIndexes, List<P> inputs, Completion<P> completion) {
         GuardedExecution guarded = new GuardedExecution();
-        runGuarded(() -> guarded.execution = delegate.execute(slotIndexes, inputs, completion));
+        // A capturing lambda would be a call into the JVM for each batch, until the optimizing compiler has run.
+        try {
+            guarded.execution = delegate.execute(slotIndexes, inputs, completion);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            failureListener.accept(e);
+        }
         return guarded;
     }
 

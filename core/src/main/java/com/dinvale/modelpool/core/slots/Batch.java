@@ -1,10 +1,11 @@
 package com.dinvale.modelpool.core.slots;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /** Attempts of one replica that its executor runs together. It holds all of its slots, or none. */
-final class Batch<P> {
+final class Batch<P> implements ReplicaExecutor.Completion<P> {
     final SlotReplica<P> replica;
 
     /** In the order of their inputs. Cancelled attempts stay until the batch ends. */
@@ -12,6 +13,7 @@ final class Batch<P> {
 
     final long startNanos;
     private final ReplicaExecutor.Execution execution;
+    private final Listener<P> listener;
     private boolean running = true;
     private boolean ended;
     private long changeNanos;
@@ -28,13 +30,17 @@ final class Batch<P> {
         this.attempts = attempts;
         startNanos = nowNanos;
         changeNanos = nowNanos;
-        execution = replica.executor.execute(
-                slotIndexes,
-                attempts.size() == 1
-                        ? List.of(attempts.getFirst().input)
-                        : attempts.stream().map(attempt -> attempt.input).toList(),
-                (outcomes, time) -> listener.onCompleted(this, outcomes, time));
-        attempts.forEach(attempt -> attempt.batch = this);
+        this.listener = listener;
+        List<P> inputs = new ArrayList<>(attempts.size());
+        for (int index = 0; index < attempts.size(); index++) {
+            inputs.add(attempts.get(index).input);
+        }
+        execution = replica.executor.execute(slotIndexes, inputs, this);
+    }
+
+    @Override
+    public void complete(List<RequestOutcome<P>> outcomes, ExecutionTime time) {
+        listener.onCompleted(this, outcomes, time);
     }
 
     boolean isRunning() {

@@ -24,6 +24,13 @@ public final class SlotReplica<P> {
     final List<Batch<P>> batches = new ArrayList<>(2);
 
     final BitSet exclusiveSlots = new BitSet();
+
+    /** How many slots that are not its own run its batches. */
+    int heldSharedCount;
+
+    /** The worker's replicas of the same model, this one included. */
+    List<SlotReplica<P>> modelReplicas = List.of();
+
     Priority priority;
     boolean accepting;
     boolean draining;

@@ -33,6 +33,8 @@ public final class SlotScheduler<P> {
     /** Runs only while replicas compete, because their ranks change with time. */
     private final CoalescingTimer quantumTimer;
 
+    private final Batch.Listener<P> completionListener = this::finishBatch;
+
     private long chargedUntilNanos;
     private long queueBytes;
     private long preemptionCount;
@@ -76,7 +78,14 @@ public final class SlotScheduler<P> {
             String model, String digest, Priority priority, ReplicaExecutor<P> executor, Runnable onDrained) {
         SlotReplica<P> replica = new SlotReplica<>(model, digest, priority, executor, onDrained, new SlotUsage(limits));
         replicas.add(replica);
+        groupReplicasOf(model);
         return replica;
+    }
+
+    private void groupReplicasOf(String model) {
+        List<SlotReplica<P>> group = new ArrayList<>(replicas);
+        group.removeIf(replica -> !replica.model.equals(model));
+        group.forEach(replica -> replica.modelReplicas = group);
     }
 
     /** Returns the slots that are neither exclusive nor part of a guaranteed share. */
@@ -128,6 +137,7 @@ public final class SlotScheduler<P> {
         drainReplica(replica);
         replica.draining = false;
         replicas.remove(replica);
+        groupReplicasOf(replica.model);
         List.copyOf(replica.queue).forEach(attempt -> stopAttempt(replica, attempt, Refused.Cause.NOT_READY));
         for (Batch<P> batch : List.copyOf(replica.batches)) {
             endBatch(batch);
@@ -275,7 +285,7 @@ public final class SlotScheduler<P> {
         chargedUntilNanos += elapsedNanos;
         for (int index = 0; elapsedNanos > 0 && index < replicas.size(); index++) {
             SlotReplica<P> replica = replicas.get(index);
-            replica.usage.charge(elapsedNanos, table.countSharedSlotsOf(replica), replica.isWaitingForSharedSlot());
+            replica.usage.charge(elapsedNanos, replica.heldSharedCount, replica.isWaitingForSharedSlot());
             chargeModel(replica, elapsedNanos);
         }
         for (int index = 0; elapsedNanos > 0 && index < replicas.size(); index++) {
@@ -286,12 +296,10 @@ public final class SlotScheduler<P> {
     private void chargeModel(SlotReplica<P> replica, long elapsedNanos) {
         double share = 0;
         int slotCount = 0;
-        for (int index = 0; replica.getReservedShare() == 0 && index < replicas.size(); index++) {
-            SlotReplica<P> other = replicas.get(index);
-            if (other.model.equals(replica.model)) {
-                share += other.getReservedShare();
-                slotCount += table.countSharedSlotsOf(other);
-            }
+        for (int index = 0; replica.getReservedShare() == 0 && index < replica.modelReplicas.size(); index++) {
+            SlotReplica<P> other = replica.modelReplicas.get(index);
+            share += other.getReservedShare();
+            slotCount += other.heldSharedCount;
         }
         replica.usage.chargeModel(elapsedNanos, share, slotCount);
     }
@@ -312,7 +320,7 @@ public final class SlotScheduler<P> {
         boolean contended = false;
         for (int index = 0; index < replicas.size(); index++) {
             SlotReplica<P> replica = replicas.get(index);
-            contended |= table.countSharedSlotsOf(replica) < table.getSharedCount() && replica.isWaitingForSharedSlot();
+            contended |= replica.heldSharedCount < table.getSharedCount() && replica.isWaitingForSharedSlot();
             if (replica.executor.needsIdleSlots()) {
                 replica.executor.setIdleSlots(findIdleSlots(replica));
             }
@@ -359,7 +367,7 @@ public final class SlotScheduler<P> {
         Batch<P> suspended = replica.findSuspendedBatch();
         if (suspended != null) {
             preemptOccupants(slotIndexes);
-            occupySlots(suspended, slotIndexes);
+            table.occupySlots(suspended, slotIndexes);
             suspended.resume(slotIndexes, scheduler.getNanos());
             return true;
         }
@@ -408,11 +416,14 @@ public final class SlotScheduler<P> {
 
     private void startBatch(SlotReplica<P> replica, List<Attempt<P>> attempts, BitSet slotIndexes) {
         preemptOccupants(slotIndexes);
-        Batch<P> batch = new Batch<>(replica, attempts, slotIndexes, scheduler.getNanos(), this::finishBatch);
-        occupySlots(batch, slotIndexes);
+        Batch<P> batch = new Batch<>(replica, attempts, slotIndexes, scheduler.getNanos(), completionListener);
+        table.occupySlots(batch, slotIndexes);
         replica.batches.add(batch);
         batchCount++;
-        attempts.forEach(attempt -> expiryTimer.scheduleBy(attempt.getExpiryNanos()));
+        for (int index = 0; index < attempts.size(); index++) {
+            attempts.get(index).batch = batch;
+            expiryTimer.scheduleBy(attempts.get(index).getExpiryNanos());
+        }
     }
 
     private void preemptOccupants(BitSet slotIndexes) {
@@ -426,12 +437,6 @@ public final class SlotScheduler<P> {
                     refuseWaiting(preempted.replica);
                 }
             }
-        }
-    }
-
-    private void occupySlots(Batch<P> batch, BitSet slotIndexes) {
-        for (int index = slotIndexes.nextSetBit(0); index >= 0; index = slotIndexes.nextSetBit(index + 1)) {
-            slots.get(index).occupant = batch;
         }
     }
 

@@ -2,7 +2,9 @@ package com.dinvale.modelpool.core.slots;
 
 import com.dinvale.modelpool.api.Scheduler;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's execution slots, and which replicas own them. */
 final class SlotTable<P> {
@@ -35,16 +37,6 @@ final class SlotTable<P> {
                         .count();
     }
 
-    /** Returns how many slots that are not its own run batches of {@code replica}. */
-    int countSharedSlotsOf(SlotReplica<P> replica) {
-        int slotCount = 0;
-        for (int index = 0; index < slots.size(); index++) {
-            Slot<P> slot = slots.get(index);
-            slotCount += slot.occupant != null && slot.occupant.replica == replica && slot.owner != replica ? 1 : 0;
-        }
-        return slotCount;
-    }
-
     /** Returns how many slots a batch of {@code replica} gets. */
     int countSlotsPerBatch(SlotReplica<P> replica, boolean includeShared) {
         int slotCount = replica.executor.getSlotsPerBatch();
@@ -58,12 +50,31 @@ final class SlotTable<P> {
         return countUsableSlots(replica) / countSlotsPerBatch(replica, true) * replica.executor.getMaxBatchSize();
     }
 
+    void occupySlots(Batch<P> batch, BitSet slotIndexes) {
+        for (int index = slotIndexes.nextSetBit(0); index >= 0; index = slotIndexes.nextSetBit(index + 1)) {
+            updateSlot(slots.get(index), slots.get(index).owner, batch);
+        }
+    }
+
+    private void updateSlot(Slot<P> slot, @Nullable SlotReplica<P> owner, @Nullable Batch<P> occupant) {
+        addHeldSharedCount(slot, -1);
+        slot.owner = owner;
+        slot.occupant = occupant;
+        addHeldSharedCount(slot, 1);
+    }
+
+    private void addHeldSharedCount(Slot<P> slot, int change) {
+        if (slot.occupant != null && slot.occupant.replica != slot.owner) {
+            slot.occupant.replica.heldSharedCount += change;
+        }
+    }
+
     /** Has no effect unless {@code batch} is running. */
     void vacateSlotsOf(Batch<P> batch) {
         for (int index = 0; index < slots.size(); index++) {
             Slot<P> slot = slots.get(index);
             if (batch.equals(slot.occupant)) {
-                slot.occupant = null;
+                updateSlot(slot, slot.owner, null);
             }
         }
     }
@@ -72,13 +83,13 @@ final class SlotTable<P> {
     void setExclusiveCount(SlotReplica<P> replica, int exclusiveCount) {
         while (replica.getExclusiveSlotCount() > exclusiveCount) {
             int index = replica.exclusiveSlots.length() - 1;
-            slots.get(index).owner = null;
+            updateSlot(slots.get(index), null, slots.get(index).occupant);
             replica.exclusiveSlots.clear(index);
             sharedCount++;
         }
         while (replica.getExclusiveSlotCount() < exclusiveCount) {
             Slot<P> slot = selectSlotToClaim();
-            slot.owner = replica;
+            updateSlot(slot, replica, slot.occupant);
             replica.exclusiveSlots.set(slot.index);
             sharedCount--;
         }

@@ -4,21 +4,51 @@ import com.dinvale.modelpool.api.tensor.TensorBatch;
 import io.netty.buffer.ByteBuf;
 
 /**
- * Decides which requests of a replica are joined along their first dimension.
- *
- * @param maxRowCount the limit on the joined first dimension; 1 if nothing is joined
+ * Decides which queued requests of a replica form a batch. Those of a model with {@code batching} are joined along their
+ * first dimension. Short requests of any other model run one after another, and share only their way to the process and
+ * back, which would cost as much as they do (journal/request-cost.md). Confined to the worker's loop.
  */
-record BatchRule(int maxRowCount) {
-    static final BatchRule NONE = new BatchRule(1);
+final class BatchRule {
+    /** Such a sequence is expected to take at most this long, by which it may delay its first result. */
+    private static final long MAX_SEQUENCE_NANOS = 1_000_000;
+
+    /** A longer sequence would gain nothing. */
+    private static final int MAX_SEQUENCE_LENGTH = 16;
+
+    /** The time of small requests says little about a large one. */
+    private static final int MAX_SEQUENCE_BYTES = 64 << 10;
+
+    private static final int COST_DECAY_DIVISOR = 8;
+
+    /** The limit on the joined first dimension; 1 if nothing is joined. */
+    private int maxRowCount = 1;
+
+    /** Rises at once to the mean cost of a batch's requests, and falls slowly. */
+    private long requestCostNanos = MAX_SEQUENCE_NANOS;
+
+    void setMaxRowCount(int count) {
+        maxRowCount = count;
+    }
 
     boolean joinsRequests() {
         return maxRowCount > 1;
     }
 
+    /** {@code costNanos} is the CPU time and the blocked time of a batch in its process. */
+    void recordBatch(long costNanos, int batchSize) {
+        requestCostNanos = Math.max(costNanos / batchSize, requestCostNanos - requestCostNanos / COST_DECAY_DIVISOR);
+    }
+
+    int getMaxBatchSize() {
+        return joinsRequests()
+                ? maxRowCount
+                : Math.clamp(MAX_SEQUENCE_NANOS / requestCostNanos, 1, MAX_SEQUENCE_LENGTH);
+    }
+
     /** {@code batchSize} includes both requests. */
     boolean canJoin(ByteBuf first, ByteBuf other, int batchSize) {
         if (!joinsRequests()) {
-            return true;
+            return Math.max(first.readableBytes(), other.readableBytes()) <= MAX_SEQUENCE_BYTES / batchSize;
         }
         long rowCount = TensorBatch.countJoinableRows(
                 first.readableBytes(),

@@ -41,11 +41,14 @@ public final class ModelCommand {
             // The report of a crash takes 300 ms, in which gateways hedge its request to further replicas.
             "-XX:+SuppressFatalErrorMessage",
             "-XX:-AOTReplayTraining",
+            "-XX:CICompilerCount=2",
+            "-XX:Tier4BackEdgeThreshold=100000000",
             // Class generation runs only while method handles are linked. Compiling it would leave 5 MiB in the C heap
             // (journal/bugs/surge-ramps-slowly.md).
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=exclude,jdk.internal.classfile.*::*",
             "-Xrs",
+            "--finalization=disabled",
             "-Xlog:disable",
             "-Xms4m",
             "-Xmn1m",
@@ -56,24 +59,34 @@ public final class ModelCommand {
     /** glibc would raise this up to 32 MiB, and keep twice that free in each arena, where it cannot be released. */
     private static final long MMAP_THRESHOLD_BYTES = 1 << 20;
 
-    private static final List<String> C1_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
-
-    /** The thresholds keep C2 out of the start itself. */
-    private static final List<String> C2_OPTIONS = List.of(
-            "-XX:CICompilerCount=2",
+    /**
+     * A synthetic model has few requests, so its code stays at C1's profiling tier, which is a quarter faster without these
+     * profiles (journal/request-cost.md).
+     */
+    private static final List<String> SYNTHETIC_OPTIONS = List.of(
             "-XX:Tier4InvocationThreshold=100000",
             "-XX:Tier4MinInvocationThreshold=100000",
             "-XX:Tier4CompileThreshold=1000000",
-            "-XX:Tier4BackEdgeThreshold=100000000",
-            // The warm-up input then compiles the intrinsic. Profiled code hashes 7 MB/s when several slots run it.
-            "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.SHA2::implCompress,0.001");
+            "-XX:-C1ProfileCalls",
+            "-XX:-C1ProfileVirtualCalls",
+            "-XX:-C1ProfileInlinedCalls",
+            "-XX:-C1ProfileBranches",
+            "-XX:-C1ProfileCheckcasts",
+            // Only C2 has the intrinsic, which hashes ten times faster. It is compiled after about 128 KiB of inputs.
+            "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.SHA2::implCompress,0.02");
+
+    /** These keep C2 out of the start, and let it compile a method once that has cost as much as its compilation. */
+    private static final List<String> C2_OPTIONS = List.of(
+            "-XX:Tier4InvocationThreshold=20000",
+            "-XX:Tier4MinInvocationThreshold=20000",
+            "-XX:Tier4CompileThreshold=1000000");
 
     /**
-     * A program's supervisor runs most of its code once per request. With C2 that code would be interpreted for 200
-     * requests, and then profiled for 100,000. See journal/process-runtime.md.
+     * A program's supervisor runs most of its code once per request, and would interpret it for 200. Each request leaves
+     * about 30 KiB of garbage. See journal/process-runtime.md.
      */
     private static final List<String> SUPERVISOR_OPTIONS =
-            List.of("-XX:TieredStopAtLevel=1", "-XX:Tier3InvocationThreshold=2", "-XX:Tier0InvokeNotifyFreqLog=0");
+            List.of("-XX:Tier3InvocationThreshold=2", "-XX:Tier0InvokeNotifyFreqLog=0", "-Xms8m", "-Xmn4m");
 
     private final Path workingDirectory;
     private final int slotCount;
@@ -118,7 +131,8 @@ public final class ModelCommand {
         List<String> command = new ArrayList<>(listWrappers(runtime));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JVM_OPTIONS);
-        command.addAll(kind.hasProgram() ? SUPERVISOR_OPTIONS : kind.usesC2() ? C2_OPTIONS : C1_OPTIONS);
+        command.addAll(runtime == ModelRuntime.SYNTHETIC ? SYNTHETIC_OPTIONS : C2_OPTIONS);
+        command.addAll(kind.hasProgram() ? SUPERVISOR_OPTIONS : List.of());
         if (cacheDirectory != null && Files.exists(getCacheFile(cacheDirectory))) {
             command.add("-XX:AOTCache=" + getCacheFile(cacheDirectory));
         }

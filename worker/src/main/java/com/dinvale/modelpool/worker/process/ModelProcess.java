@@ -69,7 +69,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private @Nullable VerifiedImage artifact;
     private @Nullable RequestRunner runner;
     private boolean acceptsAnyRowCount;
-    private BatchRule batchRule = BatchRule.NONE;
+    private final BatchRule batchRule = new BatchRule();
     private final long createdNanos;
     /** The least {@code memory} with which the archive may be unpacked. */
     private long minMemoryBytes;
@@ -297,7 +297,14 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         image.releaseImage();
         context.loop().execute(context.reservations()::grantWaitingLoads);
         runner = new RequestRunner(
-                context, connection, threads, child.createThrottle(helperThreadIds), memory, suspension, progressClock);
+                context,
+                connection,
+                threads,
+                child.createThrottle(helperThreadIds),
+                memory,
+                suspension,
+                progressClock,
+                batchRule);
         acceptsAnyRowCount = signature.acceptsAnyRowCount();
         applyModel();
         child.setPriority(model.getPriority(), CpuRank.selectServingRank(model.getPriority()));
@@ -307,10 +314,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
 
     private void applyModel() {
         // A model with a fixed first dimension takes no joined request, whatever the policy declares.
-        batchRule = acceptsAnyRowCount
-                ? new BatchRule(ExecutionShape.fromPolicy(model).maxBatchSize())
-                : BatchRule.NONE;
-        getRunner().setJoining(batchRule.joinsRequests());
+        batchRule.setMaxRowCount(
+                acceptsAnyRowCount ? ExecutionShape.fromPolicy(model).maxBatchSize() : 1);
         getRunner().setDeadlineNanos(model.getDeadlineNanos());
     }
 
@@ -334,7 +339,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
 
     @Override
     public int getMaxBatchSize() {
-        return batchRule.maxRowCount();
+        return batchRule.getMaxBatchSize();
     }
 
     @Override

@@ -8,14 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The input of a request in a model process. A cancelled request may last minutes, so it keeps only the checksum. */
 final class RequestInput {
+    /** The size of the contents, with the request id. */
     final int byteCount;
+
     private @Nullable ByteBuf contents;
     private @Nullable InputChecksum checksum;
 
     /** Takes ownership of {@code contents}. */
     RequestInput(ByteBuf contents) {
         this.contents = contents;
-        byteCount = PayloadChecksums.countInputBytes(contents);
+        byteCount = contents.readableBytes();
     }
 
     ByteBuf getContents() {
@@ -25,15 +27,16 @@ final class RequestInput {
     InputChecksum getChecksum() {
         if (checksum == null) {
             checksum = InputChecksum.newBuilder()
-                    .setByteCount(byteCount)
-                    .setChecksum(PayloadChecksums.computeChecksum(Objects.requireNonNull(contents)))
+                    .setByteCount(PayloadChecksums.countInputBytes(getContents()))
+                    .setChecksum(PayloadChecksums.computeChecksum(getContents()))
                     .build();
         }
         return checksum;
     }
 
     boolean hasContentsOf(RequestInput other) {
-        return byteCount == other.byteCount && getChecksum().equals(other.getChecksum());
+        return getChecksum().getByteCount() == PayloadChecksums.countInputBytes(other.getContents())
+                && getChecksum().equals(other.getChecksum());
     }
 
     void reduceToChecksum() {

@@ -43,11 +43,11 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private final ReplicaMemory memory;
     private final Suspension suspension;
     private final ProgressClock progressClock;
+    private final BatchRule batchRule;
     private final List<Request> requests = new ArrayList<>();
     private final Queue<Probe> probes = new ArrayDeque<>(1);
     private BitSet idleSlots = new BitSet();
     private long deadlineNanos;
-    private boolean joining;
     private long longestResultNanos;
     private long lastCpuWaitNanos;
     private int requestedThreadCount;
@@ -62,7 +62,9 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             ProcessThrottle throttle,
             ReplicaMemory memory,
             Suspension suspension,
-            ProgressClock progressClock) {
+            ProgressClock progressClock,
+            BatchRule batchRule) {
+        this.batchRule = batchRule;
         this.context = context;
         this.control = control;
         this.threads = threads;
@@ -70,11 +72,6 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         this.memory = memory;
         this.suspension = suspension;
         this.progressClock = progressClock;
-    }
-
-    /** Says whether the batches that start from now on consist of requests that may be joined. */
-    void setJoining(boolean next) {
-        joining = next;
     }
 
     void setDeadlineNanos(long nanos) {
@@ -180,6 +177,10 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         }
         if (request.outcomes.getOutputBytes() > 0) {
             longestResultNanos = Math.max(longestResultNanos, request.progressNanos);
+        }
+        // The time of a rejected input says nothing about the model's, and that of a cancelled batch is a lower bound.
+        if (request.outcomes.getOutputBytes() > 0 || request.cancelled) {
+            batchRule.recordBatch(cost.cpuNanos() + cost.blockedNanos(), request.inputs.size());
         }
         request.thread.state = State.IDLE;
         ExecutionTime time = request.divideRunTime(cost);
@@ -352,7 +353,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private final class Request implements Execution {
         final RequestThread thread;
         final List<RequestInput> inputs;
-        final boolean joins = joining;
+        final boolean joins = batchRule.joinsRequests();
         final BatchOutcomes outcomes;
         final Completion<ByteBuf> completion;
         /** Whether it holds a slot, or is detached and has an idle one. */
