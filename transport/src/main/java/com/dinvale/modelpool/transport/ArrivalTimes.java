@@ -16,12 +16,17 @@ import java.util.concurrent.TimeUnit;
  */
 public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
     /** A smaller delay is not measured. That bounds the cost to one system call per connection in this time. */
-    private static final long RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    public static final long RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final int MIN_READ_BYTES = 1024;
+    private static final int MAX_READ_BYTES = 256 << 10;
 
     private final EpollSocketChannel channel;
     private boolean started;
+    private boolean catchingUp = true;
+
+    /** How much more the current iteration may read, if its last read has left a younger part of the backlog; else 0. */
+    private int remainingBytes;
 
     /** When the oldest unread byte was last found to be younger than the resolution. */
     private long timelyNanos;
@@ -29,7 +34,7 @@ public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
     private long arrivalNanos = System.nanoTime();
 
     private ArrivalTimes(EpollSocketChannel channel) {
-        super(MIN_READ_BYTES, 4096, 256 << 10);
+        super(MIN_READ_BYTES, 4096, MAX_READ_BYTES);
         this.channel = channel;
     }
 
@@ -54,10 +59,20 @@ public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
         return arrivalNanos;
     }
 
+    /**
+     * By default an iteration reads parts of a backlog until they amount to one full read. Otherwise it reads one part, which
+     * leaves more time for other connections, but lets the backlog grow to eight iterations.
+     */
+    public void setCatchingUp(boolean catchingUp) {
+        this.catchingUp = catchingUp;
+    }
+
     /** Returns the size of the next read, at most {@code maxBytes}. */
     private int prepareRead(int maxBytes) {
         long nowNanos = System.nanoTime();
         arrivalNanos = nowNanos;
+        int allowedBytes = remainingBytes > 0 ? remainingBytes : MAX_READ_BYTES;
+        remainingBytes = 0;
         if (!started || nowNanos - timelyNanos < RESOLUTION_NANOS) {
             return maxBytes;
         }
@@ -78,6 +93,7 @@ public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
             ageNanos = timestamps.peekAgeNanos(channel, readBytes);
         }
         arrivalNanos -= Math.max(0, ageNanos);
+        remainingBytes = catchingUp && readBytes < maxBytes ? Math.max(0, allowedBytes - readBytes) : 0;
         // Bytes that arrive meanwhile are left to the next read.
         return Math.max(1, timestamps.getPeekedBytes());
     }
@@ -112,7 +128,16 @@ public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
 
         @Override
         public boolean continueReading(UncheckedBooleanSupplier mayHaveMoreData) {
-            return sizes.continueReading(mayHaveMoreData);
+            return hasRemainingPart() || sizes.continueReading(mayHaveMoreData);
+        }
+
+        @Override
+        public boolean continueReading() {
+            return hasRemainingPart() || sizes.continueReading();
+        }
+
+        private boolean hasRemainingPart() {
+            return remainingBytes > 0 && channel.config().isAutoRead();
         }
     }
 }

@@ -23,11 +23,12 @@ import org.jspecify.annotations.Nullable;
  * #execute}.
  */
 final class ClientConnection implements Executor {
-    private static final long CRITICAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long CRITICAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final FrontendState state;
     final Channel channel;
     final ArrivalTimes arrivalTimes;
+    final BacklogShedder shedder = new BacklogShedder();
     final AtomicInteger openCallCount = new AtomicInteger();
     final BufferBudget.ConnectionUsage usage = new BufferBudget.ConnectionUsage();
     /** Belongs to the {@link ReadScheduler}. */
@@ -250,6 +251,11 @@ final class ClientConnection implements Executor {
         refusalRead |= refused;
     }
 
+    /** The current read holds a request that has waited in the socket, so the loop is short of time. */
+    void recordLateRead() {
+        refusalRead = true;
+    }
+
     /** If {@code large}, the current read holds part of a large body. */
     void recordUploadRead(boolean large) {
         uploadRead |= large;
@@ -262,6 +268,7 @@ final class ClientConnection implements Executor {
     }
 
     void finishRead() {
+        arrivalTimes.setCatchingUp(recentlyCritical);
         if (uploadRead && channel.isOpen()) {
             // A sender with BBR would take a delayed ACK for a slow link, and pace a later body over 100 ms.
             channel.config().setOption(EpollChannelOption.TCP_QUICKACK, true);

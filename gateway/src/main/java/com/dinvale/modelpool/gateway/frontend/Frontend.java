@@ -174,6 +174,11 @@ public final class Frontend implements MeterBinder, AutoCloseable {
                 state.bufferRefusalCount);
         registerCounter(
                 registry,
+                "backlog_refusals",
+                "Calls refused because they had waited too long for this gateway to read them",
+                state.shedCount);
+        registerCounter(
+                registry,
                 "slow_clients",
                 "Calls ended because the client sent or read too slowly",
                 state.slowClientCount);

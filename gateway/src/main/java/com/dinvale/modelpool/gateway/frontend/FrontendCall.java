@@ -21,6 +21,7 @@ import com.dinvale.modelpool.gateway.frontend.codec.Limits;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
 import com.dinvale.modelpool.gateway.frontend.codec.TooLargeException;
 import com.dinvale.modelpool.gateway.telemetry.CallRecord;
+import com.dinvale.modelpool.transport.ArrivalTimes;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Objects;
@@ -67,6 +68,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private final RequestCodec codec;
     private final RequestHeaders headers;
     private final long arrivalNanos;
+    private final long readNanos;
     private final RequestBody body;
     private final CallMemory memory;
     private Phase phase = Phase.RECEIVING;
@@ -90,9 +92,9 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         this.state = connection.state;
         this.codec = codec;
         this.headers = headers;
-        long nowNanos = connection.getNanos();
+        readNanos = connection.getNanos();
         arrivalNanos = connection.arrivalTimes.getArrivalNanos();
-        body = new RequestBody(connection.channel.alloc(), nowNanos);
+        body = new RequestBody(connection.channel.alloc(), readNanos);
         memory = new CallMemory(connection, codec, headers);
         connection.openCallCount.incrementAndGet();
     }
@@ -180,7 +182,31 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                 this::refuse);
     }
 
+    private boolean isShed() {
+        // A shorter wait is not measured, and only shows how long the loop has worked on this read.
+        boolean late = readNanos - arrivalNanos > ArrivalTimes.RESOLUTION_NANOS;
+        if (late) {
+            connection.recordLateRead();
+        }
+        // The model's deadline, because one caller's short timeout must not refuse the other requests of a proxy's
+        // connection.
+        return model != null
+                && model.getDeadlineNanos() > 0
+                && connection.shedder.shouldRefuse(
+                        isCritical(), model.getDeadlineNanos(), late ? readNanos - arrivalNanos : 0, readNanos);
+    }
+
     private void onModelKnown() {
+        if (isShed()) {
+            state.shedCount.increment();
+            if (isCritical()) {
+                // Throttling the connection would keep its next critical requests waiting too.
+                connection.recordCriticalCall(readNanos);
+            }
+            refuse(state.createFailure(
+                    Reason.NO_CAPACITY, modelName, "this gateway lacks CPU time, so the request has waited too long"));
+            return;
+        }
         if (body.isAnnouncedSmall()) {
             allowBody(isCritical());
             return;

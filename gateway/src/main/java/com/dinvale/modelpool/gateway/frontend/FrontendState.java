@@ -57,6 +57,7 @@ final class FrontendState {
     final AtomicInteger grpcConnectionCount = new AtomicInteger();
     final AtomicInteger openStreamCount = new AtomicInteger();
     final LongAdder bufferRefusalCount = new LongAdder();
+    final LongAdder shedCount = new LongAdder();
     final LongAdder slowClientCount = new LongAdder();
     final LongAdder invalidRequestCount = new LongAdder();
     final LongAdder throttleCount = new LongAdder();
