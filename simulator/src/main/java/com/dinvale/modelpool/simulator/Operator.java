@@ -106,7 +106,7 @@ final class Operator {
                 onAcknowledged);
     }
 
-    private ModelPolicy.Builder approveDigest(ModelPolicy.Builder model) {
+    ModelPolicy.Builder approveDigest(ModelPolicy.Builder model) {
         String digest = model.getName() + "." + ++digestCount;
         return model.setPreviousDigest(model.getActiveDigest())
                 .setActiveDigest(digest)

@@ -42,6 +42,14 @@ final class LoadedPool {
         }
     }
 
+    /** Gives each worker a machine with a CPU for each slot, instead of {@link #cpus}. */
+    void separateMachines() {
+        for (WorkerNode worker : world.workers) {
+            worker.cpus = new CpuHost(world.time, worker.spec.getSlotCount());
+            worker.spec = worker.spec.toBuilder().setMachineId(worker.id).build();
+        }
+    }
+
     Traffic addModel(
             String name,
             Priority priority,

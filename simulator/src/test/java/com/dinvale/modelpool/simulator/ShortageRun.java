@@ -61,7 +61,7 @@ final class ShortageRun {
         }
         pool.runFor(12);
         pool.setCpuCount(96);
-        pool.runFor(8);
+        pool.runFor(10);
     }
 
     List<Traffic> listTraffic(Priority priority) {

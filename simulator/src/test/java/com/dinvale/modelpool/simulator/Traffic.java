@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.simulator.Environment.SECOND;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Outcome;
+import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.CallTrace;
@@ -13,17 +14,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Open-loop Poisson arrivals for one model, and their outcomes. */
 final class Traffic {
     final String model;
     final Priority priority;
     double rate;
-    int burstSize = 1;
 
     private final World world;
     private final List<Request> requests = new ArrayList<>();
     private long originNanos;
+    private Scheduler.@Nullable Timer timer;
 
     Traffic(World world, String model, Priority priority, double rate) {
         this.world = world;
@@ -32,16 +34,24 @@ final class Traffic {
         this.rate = rate;
     }
 
+    void setRate(double next) {
+        rate = next;
+        startArrivals();
+    }
+
     void startArrivals() {
-        world.time.schedule((long) (world.random.nextExponential() * SECOND * burstSize / rate), () -> {
-            GatewayNode gateway = world.selectRandom(world.gateways);
-            for (int count = 0; count < burstSize; count++) {
+        if (timer != null) {
+            timer.cancel();
+        }
+        if (rate > 0) {
+            timer = world.time.schedule((long) (world.random.nextExponential() * SECOND / rate), () -> {
+                GatewayNode gateway = world.selectRandom(world.gateways);
                 requests.add(
                         new Request(Objects.requireNonNull(gateway.getProcess()).getNanos()));
                 gateway.getRouter().startCall(requests.getLast());
-            }
-            startArrivals();
-        });
+                startArrivals();
+            });
+        }
     }
 
     void restartStatistics() {

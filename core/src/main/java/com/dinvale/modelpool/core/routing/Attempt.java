@@ -402,10 +402,12 @@ final class Attempt<P> {
         call.onAttemptRefused(this, refused.getCause());
     }
 
-    /** A missed deadline is the version's fault unless the attempt mostly waited for a slot, or its worker stood still. */
+    /** A missed deadline is the version's fault unless the attempt mostly waited for a slot or a CPU, or its worker stood still. */
     private boolean hasTimedOut(Refused refused, long nowNanos) {
         return (refused.getCause() == Refused.Cause.EXPIRED || nowNanos - stopNanos >= 0)
-                && 2 * refused.getRunNanos() >= stopNanos - sentNanos
+                && !replica.machine.isShortOfCpu(model.getPriorityIndex(), nowNanos)
+                // The pressure omits a wait that other processes cause.
+                && 2 * (refused.getRunNanos() - model.cpuWait.getMedian()) >= stopNanos - sentNanos
                 // After a wait, less than the proven version's service time shows nothing.
                 && refused.getRunNanos()
                         >= Math.min(model.serviceTime.getUpperBoundNanos(), (stopNanos - sentNanos) * 9 / 10)

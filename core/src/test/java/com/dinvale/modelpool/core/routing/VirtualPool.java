@@ -437,6 +437,11 @@ final class VirtualPool {
             messageNanos = nanos;
             endpoint.getCpuPressure().setMeter(new CpuMeter() {
                 @Override
+                public int countCpus() {
+                    return (int) Math.ceil(processors.processorCount);
+                }
+
+                @Override
                 public long readLoopBusyNanos() {
                     return loopBusyNanos;
                 }

@@ -20,8 +20,11 @@ import com.dinvale.modelpool.core.placement.state.SlotEstimate;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
@@ -84,11 +87,9 @@ public final class DemandRules {
         WorkerSearch search = new WorkerSearch(state, request, 0);
         boolean covered = search.placeReplicas(shortfall, Integer.MAX_VALUE).isCovered();
         if (!covered && loadLimit > 0) {
-            // Where the model's requests already wait for a CPU, a further replica adds no capacity, and its load takes
-            // some.
-            boolean limited = model.getSlots().isCpuLimited(state.getNanos())
-                    && !state.getReplicas(model).isEmpty();
-            search = new WorkerSearch(state, request, loadLimit, worker -> !(limited && worker.isShortOfCpu()));
+            Set<String> shortMachineIds = listShortMachines(state, model);
+            search = new WorkerSearch(
+                    state, request, loadLimit, worker -> !shortMachineIds.contains(worker.getMachineId()));
             covered = search.placeReplicas(shortfall, Integer.MAX_VALUE).isCovered();
         }
         // A queued model at the head of the queue stays there until a replica can be evicted.
@@ -129,6 +130,19 @@ public final class DemandRules {
             }
         }
         return List.of(new Action.SetPendingCause(model, Purpose.LOCALITY, cause));
+    }
+
+    /** Where the model's requests already wait for a CPU, a further replica adds no capacity, and its load takes some. */
+    private static Set<String> listShortMachines(ClusterState state, ModelState model) {
+        Map<String, Integer> majorities = new HashMap<>();
+        if (model.getSlots().isCpuLimited(state.getNanos())) {
+            for (Replica replica : state.selectReplicas(model, Replica::isReady)) {
+                majorities.merge(
+                        replica.getWorker().getMachineId(), replica.getWorker().isShortOfCpu() ? 1 : -1, Integer::sum);
+            }
+        }
+        majorities.values().removeIf(majority -> majority <= 0);
+        return majorities.keySet();
     }
 
     /**

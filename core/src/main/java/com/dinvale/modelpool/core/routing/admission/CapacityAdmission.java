@@ -136,7 +136,7 @@ public final class CapacityAdmission {
     private @Nullable Failure checkCpuWait(MachineLimiter machine, long slackNanos, long nowNanos) {
         congestedNanos = nowNanos;
         return machine.estimateWaitNanos(claim, waitingCount.getAsInt() + 1, nowNanos)
-                        > slackNanos / (model.isCritical() ? 2 : 8)
+                        > slackNanos / (model.isCritical() ? 3 : 8)
                 ? refuse("has " + replicas.countReplicas(queueDigest) + " ready replicas, whose workers lack CPU time")
                 : null;
     }

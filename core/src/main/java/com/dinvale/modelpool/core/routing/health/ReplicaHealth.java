@@ -103,7 +103,7 @@ public final class ReplicaHealth {
 
     public void markUnresponsive(String cause) {
         if (!closed) {
-            if (!unresponsive) {
+            if (!unresponsive && !model.gateway.cpuPressure.isSevere(model.gateway.scheduler.getNanos())) {
                 unresponsive = true;
                 listener.onFault(cause);
             }

@@ -12,8 +12,11 @@ final class ConcurrencyLimit {
     /** In one period, the logarithm of the limit changes by this times the error. */
     private static final double GAIN = 0.5;
 
-    /** The error of a pressure far below the target, as when the CPUs have returned. */
-    private static final double MAX_ERROR = 3;
+    /** The growth accelerates while the pressure stays below half of the target, up to this factor. */
+    private static final double MAX_ACCELERATION = 4;
+
+    /** A limit that has neither fallen nor been reached for this many periods is removed. */
+    private static final double MAX_UNUSED_PERIODS = 12;
 
     /** The models whose calls wait for this limit. They take turns. */
     final SequencedSet<CpuClaim> waitingClaims = new LinkedHashSet<>();
@@ -30,8 +33,11 @@ final class ConcurrencyLimit {
 
     private double limit = Double.POSITIVE_INFINITY;
 
-    /** The growth that the limit has missed because the attempts used less than half of it, as a logarithm. */
-    private double unusedGrowth;
+    /** The periods at the limit since the pressure was last above half of the target. */
+    private double lowPressurePeriods;
+
+    /** The periods since the limit last fell or was reached. */
+    private double unusedPeriods;
 
     ConcurrencyLimit(double target) {
         this.target = target;
@@ -66,18 +72,21 @@ final class ConcurrencyLimit {
 
     /** {@code pressure} has held for {@code periods}. */
     void applyPressure(double pressure, double periods) {
+        double step = GAIN * (1 - pressure / target) * periods;
+        lowPressurePeriods = 2 * pressure > target ? 0 : lowPressurePeriods + (hasRoom() ? 0 : periods);
         if (pressure > target) {
             // Further below the attempts in flight, it would shed no sooner, and would only take longer to recover.
             double minLimit = Math.clamp(inFlightCount / 2.0, 1, limit);
-            double step = GAIN * (1 - pressure / target) * periods;
             limit = Math.max(minLimit, (isActive() ? limit : inFlightCount + 1) * Math.exp(step));
-            unusedGrowth = 0;
-        } else if (isActive()) {
-            double step = GAIN * Math.min(MAX_ERROR, Math.log(target / pressure)) * periods;
-            boolean used = 2 * (inFlightCount + waitingClaims.size()) >= limit;
-            unusedGrowth = used ? 0 : unusedGrowth + step;
+            unusedPeriods = 0;
+        } else if (!hasRoom()) {
+            step *= Math.clamp(lowPressurePeriods, 1, MAX_ACCELERATION);
             // The added part makes the limits of competing gateways converge.
-            limit = used ? (limit + step) * Math.exp(step) : unusedGrowth > 2 ? Double.POSITIVE_INFINITY : limit;
+            limit = (Math.max(floor, limit) + step) * Math.exp(step);
+            unusedPeriods = 0;
+        } else {
+            unusedPeriods += periods;
+            limit = unusedPeriods > MAX_UNUSED_PERIODS ? Double.POSITIVE_INFINITY : limit;
         }
     }
 }

@@ -22,7 +22,7 @@ public final class MachineLimiter {
     private static final int PRIORITY_COUNT = CpuPressure.PRIORITY_COUNT;
 
     /** By rank: critical, standard and bulk within a reserve, and then the same beyond it. */
-    private static final double[] TARGETS = {0.35, 0.15, 0.12, 0.1, 0.06, CpuPressure.NOTICEABLE};
+    private static final double[] TARGETS = {0.3, 0.15, 0.12, 0.1, 0.06, CpuPressure.NOTICEABLE};
 
     /** The period is the response time, after which a change shows, but at least this. */
     private static final long MIN_PERIOD_NANOS = 150 * MILLISECOND;
@@ -106,7 +106,7 @@ public final class MachineLimiter {
         updateNanos = nowNanos;
         cpuCount = message.getCpuCount() > 0 ? message.getCpuCount() : cpuCount;
         pressure.recordMessage(message, nowNanos);
-        if (active || pressure.getPressure(PRIORITY_COUNT - 1, nowNanos) > CpuPressure.NOTICEABLE) {
+        if (active || isShortOfCpu(PRIORITY_COUNT - 1, nowNanos)) {
             // With few messages, a change shows in the median later than in the response time.
             updateLimits(
                     Math.min(
@@ -124,7 +124,7 @@ public final class MachineLimiter {
             double median = pressure.getPressure(rank % PRIORITY_COUNT, nowNanos);
             // While lower ranks have attempts in flight, their end may be enough.
             double ownShare = (limit.inFlightCount + 1.0) / (inFlightCount - higherCount + 1);
-            limit.applyPressure(median, median > limit.target ? ownShare * periods : periods);
+            limit.applyPressure(median, median > limit.target ? ownShare * ownShare * periods : periods);
             // Attempts that each have a CPU do not wait for one another.
             limit.floor = Math.max(1, (double) cpuCount / gateway.getGatewayCount() - higherCount);
             limit.openShare += ((isOutranked(rank) ? 0 : 1) - limit.openShare) * periods;
@@ -132,6 +132,11 @@ public final class MachineLimiter {
             active |= limit.isActive() || !limit.waitingClaims.isEmpty();
         }
         scheduleTurns();
+    }
+
+    /** Whether requests of the priority at {@code priorityIndex}, or of a higher one, suffer from waiting for a CPU. */
+    public boolean isShortOfCpu(int priorityIndex, long nowNanos) {
+        return pressure.getPressure(priorityIndex, nowNanos) > CpuPressure.NOTICEABLE;
     }
 
     /** Whether the CPUs allow a further attempt of the model. */

@@ -45,7 +45,7 @@ final class MachinePressure {
             medians[priorityIndex].addSample(pressure);
         }
         sampleNanos[priorityIndex] = nowNanos;
-        gateway.cpuPressures.get(priorityIndex).addSample(pressure);
+        gateway.cpuPressure.addSample(priorityIndex, pressure, nowNanos);
     }
 
     /** Returns the highest median among the priority at {@code priorityIndex} and those above it. */

@@ -92,8 +92,8 @@ public final class ModelContext {
 
     /** Returns how much time an attempt may lose to a shortage of CPU time that most workers have. */
     public long estimateShortageNanos() {
-        double pressure = gateway.cpuPressures.get(getPriorityIndex()).getLowerTercile();
-        return (long) (THRESHOLDS.cpuWaitFactor() * pressure * (double) policy.getDeadlineNanos() / 4);
+        double pressure = gateway.cpuPressure.getPressure(getPriorityIndex());
+        return (long) (THRESHOLDS.cpuWaitFactor() * pressure * (double) policy.getDeadlineNanos());
     }
 
     public boolean isApproved(String digest) {
@@ -160,13 +160,9 @@ public final class ModelContext {
                 + getDetectionNanos();
     }
 
-    /**
-     * Returns how much time an attempt may lose to its replica before it is hedged. For a critical model that is only what
-     * it might lose on any replica. Where most wait for a CPU, probes and hedges would lengthen the wait that causes them.
-     */
+    /** Returns how much time an attempt may lose to its replica before it is hedged. */
     public long getToleranceNanos() {
-        long maxNanos = policy.getDeadlineNanos() / THRESHOLDS.toleranceDivisor();
-        return isCritical() ? Math.min(maxNanos, (long) (THRESHOLDS.cpuWaitFactor() * cpuWait.getMedian())) : maxNanos;
+        return isCritical() ? 0 : policy.getDeadlineNanos() / THRESHOLDS.toleranceDivisor();
     }
 
     /**

@@ -20,8 +20,7 @@ public final class RoutingContext {
     /** From a dispatch to its start notice, and the transit time of a result. */
     public final DurationEstimator roundTrip = new DurationEstimator();
 
-    /** By priority index: the CPU pressure in the messages of all workers. */
-    public final List<RecentMedian> cpuPressures = List.of(new RecentMedian(), new RecentMedian(), new RecentMedian());
+    public final PoolPressure cpuPressure;
 
     /** For the timeouts of replies, which may be unread in a socket after this gateway has been paused. */
     public final Scheduler timeouts;
@@ -34,6 +33,7 @@ public final class RoutingContext {
     public RoutingContext(Scheduler scheduler, RandomGenerator random, String gatewayId) {
         this.scheduler = scheduler;
         this.random = random;
+        cpuPressure = new PoolPressure(scheduler.getNanos());
         this.gatewayId = gatewayId;
         timeouts = new PauseAwareScheduler(scheduler, THRESHOLDS.timerSlackNanos());
     }

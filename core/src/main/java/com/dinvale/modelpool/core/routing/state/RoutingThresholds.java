@@ -8,7 +8,7 @@ package com.dinvale.modelpool.core.routing.state;
  * @param lateFactor an execution is late beyond this multiple of the mean service time
  * @param criticalReplyDivisor a critical model's reply timeout is at most its deadline over this, to leave time for a hedge
  * @param toleranceDivisor other models hedge after losing their deadline over this; shorter delays are not worth the load
- * @param cpuWaitFactor a critical model tolerates this multiple of its median wait for a CPU, up to the same limit
+ * @param cpuWaitFactor a timeout is extended by this multiple of the wait for a CPU that most workers report
  * @param maxDetectionNanos the most that a tolerance adds to a timeout, so that a dead worker is still noticed
  * @param probeMarginDivisor a progress probe may take the deadline over this longer, as it competes with the request
  * @param minProbeTimeoutNanos added to the reply timeout before a suspect replica is reported to the leader
@@ -118,7 +118,7 @@ public record RoutingThresholds(
             /* lateFactor= */ 1.25,
             /* criticalReplyDivisor= */ 8,
             /* toleranceDivisor= */ 3,
-            /* cpuWaitFactor= */ 12,
+            /* cpuWaitFactor= */ 3,
             /* maxDetectionNanos= */ 250 * MILLISECOND,
             /* probeMarginDivisor= */ 32,
             /* minProbeTimeoutNanos= */ 25 * MILLISECOND,
