@@ -153,6 +153,38 @@ busy slots; four runs of each build on each of three machines took 0.88 to 1.60 
 - The invoices settle at 92 to 93% of their bound, so the 90% mark needs nearly every replica, the slowest included.
 - The mapped files count in a worker's PSS: a mean of 825 to 861 MiB, against 96.
 
+## Hashing once
+
+A prefetched file was hashed by its fetch, and again by each load: 1.5 to 2.7 s for 2 GiB, before `load_ms` could begin. Bytes need no second pass while they stay in memory that nothing can change.
+
+| Case | Now |
+|---|---|
+| A prefetched or unused file | `ResidentImages` keeps the image that a load would make: locked under a lease, or sealed. A load takes it over |
+| A large file that is being fetched | It has no name (`O_TMPFILE`), so no other program can open it. Each chunk is locked and compared with the verified buffer, and the lease begins before the file gets its name |
+| Anything else | Hashed by up to four threads, as before |
+
+The comparison covers the moment between the write and the lock, in which a page could be evicted and read again. Rejected, on paper:
+
+- A write lease from the file's creation. Every open for an upload would break it, and it cannot become a read lease while the file is open for writing.
+- inotify in place of the missing name. It joins equal events, so another writer's close could hide behind the fetch's own.
+- Keeping the unlocked mapping too, for files beyond the images' memory. It proves nothing, and where the images find no memory, neither does the page cache.
+
+The kernel cannot reclaim an image, so the images take at most two thirds of what no replica may need, and a load that lacks memory ends them. A worker whose `--memory` fills its machine has none.
+
+2 GiB with 3 s of `load_ms`, from the change of the pool until the gateway calls the model ready, on two CPUs of a shared Intel Xeon virtual machine (`load_time.py`):
+
+| | s |
+|---|---|
+| Resident, idle; busy (one run each, all nodes on those CPUs) | 3.1; 3.1 |
+| From the disk, idle, other nodes on a third CPU | 4.36, 4.40, 4.42, 4.35 |
+| The same with four threads instead of two (not kept) | 4.55, 4.52, 4.40, 4.51 |
+| From the disk, idle, all nodes on those CPUs | 4.70, 4.69, 4.75, 4.62 |
+| From the disk, busy, the same (one run) | 7.2 |
+| From the store, all nodes on those CPUs: with the second hash; without it (one run each) | 10.7; 9.6 |
+
+A load from the disk takes 2.5 CPU seconds and ends after 1.3 s, so it is at the floor of SHA-256 on two cores. I expected more threads to hide the reads; read-ahead already does.
+The host may have had the virtual disk in its own cache.
+
 ## Archives
 
 An archive's files must be real ones: Python resolves a script's path, which for a link to a `memfd` leads nowhere. A private `tmpfs`

@@ -20,6 +20,8 @@ A load counts only those of its own rank or higher (critical, normal, standby, p
 
 A load whose best worker lacks budget waits for it; taking the next worker would make a pinned replica's packing depend on timing.
 
+A load that takes a [spare process](spare-process.md) is outside the budget.
+
 ## Serve or refuse at once
 
 Virtual time (`ColdStartTest`): 1,200 models on 96 replicas, 150 requests/s, popularity redrawn every 15 s, a deadline of 10 s. The table counts requests that waited and then got no result, of about 8,900.

@@ -23,7 +23,7 @@ The first two are at their floor, so only cheaper starts and copies, prefetching
 With requests three or five times as slow beside a load, the small models' failures fell only from 235 to 218, from 737 to 660 and from 648 to 537, because their new replicas must load too.
 It would also undo the [protection against stalls](../placement-demand.md#what-a-stall-did).
 
-**Test:** `SlowLoadsTest`. Two tests check the floors, and three are expected to fail. It takes the measured costs as inputs.
+**Test:** `SlowLoadsTest`. Two tests check the floors, one that [spare processes](../spare-process.md) restore the reserve within 5 s, and two are expected to fail. It takes the measured costs as inputs.
 
 **No test shows the missed receipts**, because the measured conditions do not cause them in virtual time. With 3,000 receipts/s, and 40 of their 160 workers silent for 0.5 s before
 their links close, none misses (`MonthEndTest.receiptsAreInTimeWhenAQuarterOfTheirWorkersFallSilentAndThenExit`). So the detection of silent workers is not the cause by itself. Exponential delays of every

@@ -38,11 +38,23 @@ Model processes exclude `jdk.internal.classfile` from compilation. Two processes
 | Before | 18 MiB | 190 ms |
 | After | 12 MiB | 150 ms |
 
-## Open
+At full size that fix did not restore the ramp. Three alternating pairs of 0.4.0 and 9a557c62; two runs of 0.4.0 had generator lag, and on a quiet host it reaches 8 s:
 
-- The fix had not been measured at full size when this was written, nor for the start of an ONNX model. It has no test.
-- In another pair of runs, a model process used 120 ms until its first result in 0.4.0, and 155 ms before the fix. Its next 220 requests used 175 and 225 ms.
-  `RequestMeter` is new on that path.
-- Before the surge, 3.7 to 3.9 GiB are prefetched in about 60 s, against 4.7 to 5.3 in about 47 s. Whether workers hold fewer copies, or
-  only fetch fewer bytes twice, is unknown.
-- Workers use 4 to 8% more CPU time, and gateways 6% more for each attempt.
+| | Ramp, s | Invoices/s in the first window | Receipt p99, ms | Worst second, ms | Small models' p99, ms |
+|---|---|---|---|---|---|
+| d58caf23 | 12, 9, 10 | | 165, 37.2, 131 | | 32 to 34 |
+| 9a557c62 | 10.4, 8.5, 10.5 | 4,481, 4,829, 4,417 | 42.0, 40.4, 43.9 | 95, 75, 78 | 42 to 44 |
+
+Memory was 3% above that of 0.4.0.
+
+## The cause that remained
+
+The ramp lasted as long as 360 process starts took on the cores that serving left, so every change that made a start or a request dearer lengthened it.
+A [spare process](../spare-process.md) takes the starts out of the surge. `SpareProcessTest` and `PlannerDemandTest.loadsThatTakeSpareProcessesNeedNoBudget` cover that.
+
+## Prefetching
+
+Before the surge, 3.7 to 3.9 GiB were prefetched in 57 s, against 5.2 GiB in 45 s. The rules had not changed. These explanations come from the code, and were not measured by themselves:
+
+- A model's copies follow from its quota and its service time. Gateways used to report the elapsed time, which the warm-up's starts stretch, and now report the cost. So 0.4.0 made more copies of the small models than their quotas can use.
+- Prefetches wait for the budget that 900 standby starts hold, and a start had become dearer by about the same factor, 155 against 120 ms.

@@ -1,0 +1,79 @@
+# A spare model process
+
+## Problem
+
+In dense `month-end`, the surge needs about 360 loads. Each began with a process start of 120 to 150 ms of CPU time, and its first hundred requests
+took another 106 ms, mostly to link and compile. That is 90 CPU seconds on the ten or so cores that serving leaves, so the
+[load budget](load-budget.md) spread the loads over 5 s or more, and the invoices reached 90% of their bound after 8 to 11 s.
+
+`month-end` in virtual time, with 400 workers on one machine that starts 100 processes a second, shows that nothing else is in the way (one seed each):
+
+| Workers with a spare | Loads are ordered after | 90% of the bound after |
+|---|---|---|
+| 120 | 0.1 to 2.7 s | 5.2 s |
+| All | 0.1 to 0.3 s | 3.6 s |
+
+Of the 3.6 s, 0.125 s is [detection](placement-demand.md), 3.05 s the load, and 0.1 s the first results' compute time.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| A start that costs a tenth | A JVM takes 45 ms before `main`, and cannot fork. [Earlier work](start-permits.md) had already halved the rest |
+| Load the next model into the evicted one's process | Free, and compiled already. But a model could leave code, threads or memory behind for the next. Not built |
+| One spare for every runtime | The runtimes differ in JVM options, class path and `malloc` settings, and ONNX Runtime's initialization would stay on the path. Not built |
+| One spare for each kind that the worker has loaded or prefetched (**chosen**) | Its command line is that of a new process, so nothing else changes. A worker has at most five, and usually one |
+
+A standby load leaves the spare to an urgent one. A spare runs at the priority of a load, so without `CAP_SYS_NICE` a critical model starts its own process.
+
+## Warming it
+
+`benchmarks/worker/run ModelProcessBenchmark`, medians of seven, in ms of the model process's CPU time, on three CPUs of a shared Intel Xeon virtual machine:
+
+| | Before the load | In the load | First 100 requests | Ready after, ms |
+|---|---|---|---|---|
+| New process | 0 | 145 | 106 | 121 |
+| Spare, with one trial load and `-XX:+AOTReplayTraining` | 143 | 14 | 98 | 18 |
+| Spare, with 512 requests over a socket of its own (**chosen**) | 421 | 5 | 31 | 15 |
+
+I expected the replay to compile whatever a training run of 600 requests had compiled, which would have needed no code. It compiled 414 methods, against 411 without it:
+a JVM with only C1 evidently records no profile. Requests from the worker would have warmed the same code, but on the event loop, at its priority.
+
+## When to replace it
+
+The workers of one machine all lose their spare in the same 100 ms, and would all see the same idle CPUs afterwards.
+
+| Option | Why not, or why |
+|---|---|
+| At once, in `SCHED_IDLE` | Hundreds of starts [stall the exits of other processes](start-permits.md), and the priority cannot be raised without a privilege |
+| A lock file for each machine | A paused worker would keep it |
+| The load budget | The leader does not know whether a CPU is idle |
+| Each worker waits for a random amount of idle time (**chosen**) | No coordination, and no start on busy CPUs |
+
+The amount is uniform up to 150 ms for each worker of the machine, whose number the leader sends. Only the idle time beyond a quarter of the CPUs counts.
+A worker with CPUs of its own thus has its next spare about a second after a load, and 400 share a little over two thirds of the idle time.
+`/proc/stat` does not show a cgroup's CPU quota, so there a spare's start competes like any load.
+
+## What remains of the pacing
+
+A load that takes a spare is neither charged to the load budget nor waits for it. The budget remains for real starts: standby loads, restarted workers, and
+`long-tail`, whose 60 loads a second use up the spares. The workers' [start permits](start-permits.md) pace no model process, and remain too.
+
+## Cost
+
+A spare has about 15 MiB and 12 threads. With them, 400 workers would have had 32,400 threads, against a `pid_max` of 32,768. Model processes lost their finalizer thread,
+workers the four threads that one virtual thread needed, and no spare starts in the last 5% of the process ids.
+
+## Not a cheaper worker start
+
+The storms wait for the starts of workers, which take 670 ms of CPU time until they listen, and 790 ms until their first replica is verified. Two series of five starts each:
+
+| JVM options | CPU ms until the first replica |
+|---|---|
+| Unchanged | 794, 817 |
+| Thresholds 20 times higher for reflection, method handles, class loaders and picocli | 813, 880 |
+| No bytecode verification | 787, 875 |
+| Less compilation while the queue is long | 815, 859 |
+| A young generation of 16 MiB | 816, 860 |
+
+The profile is flat: 144 ms until the JVM has linked its cache, 57 ms for opening jars, about 100 ms in picocli, 60 ms for the first native calls, and 216 ms in C1, for 1,200 methods.
