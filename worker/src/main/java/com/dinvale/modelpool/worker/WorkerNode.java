@@ -152,6 +152,7 @@ public final class WorkerNode implements RunningNode {
         core.getEndpoint()
                 .getCpuPressure()
                 .setMeter(new KernelCpuMeter(Path.of("/"), Linux::getAffinity, System::nanoTime));
+        processes.setServiceClock(core.getEndpoint()::getTotalServiceNanos);
         metrics = new WorkerMetrics(loop, spec, core, processes::hasSpares);
         versionStore = new VersionStore(node.dataDirectory().resolve("policy"));
         leader = new LeaderLink(transport, settings.controllers(), session);

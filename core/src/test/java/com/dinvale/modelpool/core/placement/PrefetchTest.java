@@ -55,6 +55,25 @@ class PrefetchTest {
     }
 
     @Test
+    void machineThatIsAlwaysShortOfCpuPrefetchesOnOneWorkerInSixteen() {
+        pool.addWorkers(
+                48,
+                SPEC.toBuilder().setMachineId("shared").setMachineCpuCount(4).build());
+        pool.workersById.values().forEach(worker -> worker.setShortOfCpu(true));
+        pool.advanceSeconds(2);
+        pool.addModels(createModel("model", 2048, 40));
+
+        pool.advanceUntil(() -> pool.prefetchCount > 0);
+        pool.advanceSeconds(1);
+        assertThat(pool.prefetchCount)
+                .as("beside the load of the pinned replica")
+                .isEqualTo(2);
+
+        waitUntilPrefetched(pool);
+        assertThat(pool.getCachingWorkers("model.0")).hasSizeGreaterThan(30);
+    }
+
+    @Test
     void scaleOutChoosesTheWorkersThatItsQuotaPrepared() {
         pool.addWorkers(60, SPEC);
         pool.addModels(createModel("model", 1024, 10));
@@ -173,9 +192,9 @@ class PrefetchTest {
     }
 
     @Test
-    void machineStartsNoPrefetchWhileAReplicaLoads() {
+    void machineWithFewWorkersStartsNoPrefetchWhileAReplicaLoads() {
         pool.addWorkers(
-                40,
+                15,
                 SPEC.toBuilder().setMachineId("shared").setMachineCpuCount(8).build());
         pool.addModels(createModel("model", 64, 100));
 

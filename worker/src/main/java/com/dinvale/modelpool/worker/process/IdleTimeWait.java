@@ -10,10 +10,16 @@ import java.util.BitSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs an action once the worker's CPUs have been idle for a given time in all. Confined to the scheduler's thread. */
+/**
+ * Runs an action once the worker's CPUs have been idle for a given time in all. Other programs or a hypervisor may leave
+ * them none, so a little of the time in which the worker's slots are free counts too. Confined to the scheduler's thread.
+ */
 final class IdleTimeWait {
     /** The share of the CPUs whose idle time does not count, because requests need it in order not to queue. */
     private static final double RESERVED_SHARE = 0.25;
+
+    /** While all slots are free, at least this share of the CPUs counts as idle. */
+    private static final double GUARANTEED_SHARE = 0.08;
 
     private static final long MIN_PERIOD_NANOS = 250_000_000;
     private static final long CLOCK_TICK_NANOS = 10_000_000;
@@ -22,6 +28,7 @@ final class IdleTimeWait {
     private final Scheduler scheduler;
     private final int cpuCount;
     private final LongSupplier idleClock;
+    private LongSupplier busyClock = () -> 0;
     private Scheduler.@Nullable Timer timer;
 
     /** {@code idleClock} is the sum of the idle time of {@code cpuCount} CPUs, in nanoseconds. */
@@ -47,6 +54,11 @@ final class IdleTimeWait {
         return tickCount * CLOCK_TICK_NANOS;
     }
 
+    /** {@code clock} is the time for which a slot has run requests, on average, in nanoseconds. */
+    void setBusyClock(LongSupplier clock) {
+        busyClock = clock;
+    }
+
     boolean isWaiting() {
         return timer != null;
     }
@@ -60,11 +72,15 @@ final class IdleTimeWait {
     /** The period is the least time in which the rest can accrue, so a long wait takes few samples. */
     private void scheduleSample(long remainingNanos, long startIdleNanos, Runnable action) {
         long startNanos = scheduler.getNanos();
+        long startBusyNanos = busyClock.getAsLong();
         long periodNanos = (long) (remainingNanos / (cpuCount * (1 - RESERVED_SHARE)));
         timer = scheduler.schedule(Math.max(MIN_PERIOD_NANOS, periodNanos), () -> {
             long idleNanos = idleClock.getAsLong();
-            long reservedNanos = (long) (RESERVED_SHARE * cpuCount * (scheduler.getNanos() - startNanos));
-            long accruedNanos = Math.max(0, idleNanos - startIdleNanos - reservedNanos);
+            long elapsedNanos = scheduler.getNanos() - startNanos;
+            long freeNanos = Math.max(0, elapsedNanos - (busyClock.getAsLong() - startBusyNanos));
+            long accruedNanos = (long) Math.max(
+                    GUARANTEED_SHARE * cpuCount * freeNanos,
+                    idleNanos - startIdleNanos - RESERVED_SHARE * cpuCount * elapsedNanos);
             if (accruedNanos > remainingNanos) {
                 timer = null;
                 action.run();

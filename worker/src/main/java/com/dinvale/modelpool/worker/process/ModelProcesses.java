@@ -36,6 +36,7 @@ public final class ModelProcesses implements AutoCloseable {
             Thread.ofPlatform().name("launcher").daemon().factory());
 
     private final Map<Long, ModelProcess> processesByLaunchId = new LinkedHashMap<>();
+    private final IdleTimeWait idleWait;
     private final SpareProcesses spares;
     private final ModelSocket listener;
     private final int directoryDescriptor;
@@ -83,9 +84,10 @@ public final class ModelProcesses implements AutoCloseable {
         } catch (IOException e) {
             throw new OperationFailedException("cannot create directory " + directory + ": " + e, e);
         }
+        idleWait = new IdleTimeWait(loop, Linux.getAffinity().cardinality(), idleClock);
         spares = new SpareProcesses(
                 context,
-                new IdleTimeWait(loop, Linux.getAffinity().cardinality(), idleClock),
+                idleWait,
                 () -> nextLaunchId++,
                 () -> processesByLaunchId.values().stream().anyMatch(ModelProcess::isLoading));
         context.reservations().addReclaimable(spares);
@@ -125,6 +127,11 @@ public final class ModelProcesses implements AutoCloseable {
     /** {@code listener} runs when a spare process has become ready or has ended. */
     public void setSpareListener(Runnable listener) {
         spares.setReadyListener(listener);
+    }
+
+    /** {@code serviceClock} is the time for which the worker's slots have run requests in all, in nanoseconds. */
+    public void setServiceClock(LongSupplier serviceClock) {
+        idleWait.setBusyClock(() -> serviceClock.getAsLong() / command.getSlotCount());
     }
 
     /** {@code count} workers, this one included, share its CPUs. */

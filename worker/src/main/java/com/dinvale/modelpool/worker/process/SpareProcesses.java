@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one started and warmed process for each kind of model that the worker has loaded or prefetched, so that a load
- * neither waits for a start nor takes its CPU time. A spare is started only in idle CPU time and in memory that no replica
+ * neither waits for a start nor takes its CPU time. A spare is started mostly in idle CPU time, and only in memory that no replica
  * may need, and is killed if a load lacks memory (journal/spare-process.md). Confined to the worker's loop.
  */
 final class SpareProcesses implements LoadReservations.Reclaimable {
@@ -43,6 +43,9 @@ final class SpareProcesses implements LoadReservations.Reclaimable {
     private final Map<ProcessKind, SpareProcess> sparesByKind = new HashMap<>();
     private Runnable readyListener = () -> {};
     private int machineWorkerCount = 1;
+
+    /** The wait has ended during a load. */
+    private boolean startDue;
 
     /** {@code loading} tells whether a replica of the worker is not ready yet. */
     SpareProcesses(ProcessContext context, IdleTimeWait idleWait, LongSupplier launchIds, BooleanSupplier loading) {
@@ -108,21 +111,26 @@ final class SpareProcesses implements LoadReservations.Reclaimable {
 
     /** Called on each tick of the watchdog. */
     void replaceSpares() {
-        if (!idleWait.isWaiting() && !sparesByKind.keySet().containsAll(expectedKinds) && !loading.getAsBoolean()) {
-            idleWait.startWait(
-                    ThreadLocalRandom.current().nextLong(machineWorkerCount * IDLE_NANOS_PER_WORKER), this::startSpare);
+        if (idleWait.isWaiting() || sparesByKind.keySet().containsAll(expectedKinds) || loading.getAsBoolean()) {
+            return;
+        }
+        if (startDue) {
+            startSpare();
+        } else {
+            idleWait.startWait(ThreadLocalRandom.current().nextLong(machineWorkerCount * IDLE_NANOS_PER_WORKER), () -> {
+                startDue = true;
+                replaceSpares();
+            });
         }
     }
 
     private void startSpare() {
+        startDue = false;
         ProcessKind kind = expectedKinds.stream()
                 .filter(expected -> !sparesByKind.containsKey(expected))
                 .findFirst()
-                .orElse(null);
-        if (kind == null
-                || loading.getAsBoolean()
-                || isShortOfProcessIds()
-                || context.reservations().measureUnreservedBytes() < ReplicaMemory.PROCESS_BYTES) {
+                .orElseThrow();
+        if (isShortOfProcessIds() || context.reservations().measureUnreservedBytes() < ReplicaMemory.PROCESS_BYTES) {
             return;
         }
         ChildProcess child = new ChildProcess(context, kind, launchIds.getAsLong());

@@ -26,12 +26,26 @@ class IdleTimeWaitTest {
 
     @Test
     void countsOnlyTheIdleTimeBeyondAQuarterOfTheCpus() {
-        new IdleTimeWait(scheduler, 8, () -> idleNanos).startWait(10 * SECOND, () -> runCount++);
+        IdleTimeWait wait = new IdleTimeWait(scheduler, 8, () -> idleNanos);
+        wait.setBusyClock(scheduler::getNanos);
+        wait.startWait(10 * SECOND, () -> runCount++);
 
         advanceSeconds(60, 1.9);
         advanceSeconds(4, 4);
         assertThat(runCount).isZero();
         advanceSeconds(2, 4);
+        assertThat(runCount).isEqualTo(1);
+    }
+
+    @Test
+    void endsOnSaturatedCpusWhileSlotsAreFree() {
+        IdleTimeWait wait = new IdleTimeWait(scheduler, 8, () -> idleNanos);
+        wait.setBusyClock(() -> scheduler.getNanos() / 2);
+        wait.startWait(10 * SECOND, () -> runCount++);
+
+        advanceSeconds(30, 0);
+        assertThat(runCount).isZero();
+        advanceSeconds(3, 0);
         assertThat(runCount).isEqualTo(1);
     }
 

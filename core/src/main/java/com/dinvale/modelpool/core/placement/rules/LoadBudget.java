@@ -38,8 +38,11 @@ public final class LoadBudget {
     private final Rank rank;
     private final Map<String, Integer> countsByMachine = new HashMap<>();
     private final Set<WorkerState> chargedWorkers = new HashSet<>();
-    /** The machines that start no prefetch; empty for the other ranks. */
+    /** The machines that start no prefetch beyond their guaranteed ones; empty for the other ranks. */
     private final Set<String> loadingMachineIds = new HashSet<>();
+
+    /** The prefetches and the urgent loads, which count against the guaranteed prefetches. */
+    private final Map<String, Integer> transferCountsByMachine = new HashMap<>();
 
     /** The machines that {@link #isExhausted} has not found full. */
     private final Iterator<String> uncheckedMachineIds;
@@ -69,6 +72,7 @@ public final class LoadBudget {
         long nowNanos = state.getNanos();
         WorkerState worker = occupancy.getWorker();
         int count = rank == Rank.PREFETCH && state.getArtifacts().findPrefetch(worker, nowNanos) != null ? 1 : 0;
+        transferCountsByMachine.merge(worker.getMachineId(), count, Integer::sum);
         for (Replica replica : occupancy.getReplicas()) {
             if (Rank.of(replica.getModel(), replica.getReplicaClass()).compareTo(rank) >= 0
                     && nowNanos - replica.getCreatedNanos() < LOADS.startTimeoutNanos()
@@ -77,6 +81,7 @@ public final class LoadBudget {
             }
             if (rank == Rank.PREFETCH && isUrgentLoad(replica, nowNanos)) {
                 loadingMachineIds.add(worker.getMachineId());
+                transferCountsByMachine.merge(worker.getMachineId(), 1, Integer::sum);
             }
         }
         if (count > 0) {
@@ -118,12 +123,21 @@ public final class LoadBudget {
     /** Standby replicas and prefetches also wait until the worker's link is free of other loads, and it has CPU time to spare. */
     public boolean allowsLoad(Occupancy occupancy) {
         WorkerState worker = occupancy.getWorker();
-        return (getUnits(worker.getMachineId()) < getLimit(worker) || (takesSpares() && worker.hasSpareProcess()))
-                && !loadingMachineIds.contains(worker.getMachineId())
-                && (takesSpares()
-                        || !(worker.isShortOfCpu()
-                                || chargedWorkers.contains(worker)
-                                || occupancy.hasReplica(replica -> replica.getState() == ReplicaState.FETCHING)));
+        boolean withinLimit = getUnits(worker.getMachineId()) < getLimit(worker);
+        if (takesSpares()) {
+            return withinLimit || worker.hasSpareProcess();
+        }
+        return !chargedWorkers.contains(worker)
+                && !occupancy.hasReplica(replica -> replica.getState() == ReplicaState.FETCHING)
+                && ((withinLimit && !worker.isShortOfCpu() && !loadingMachineIds.contains(worker.getMachineId()))
+                        || isGuaranteedPrefetch(worker.getMachineId()));
+    }
+
+    /** A machine with many workers may never be quiet, and a surge costs far more CPU time without its prefetches. */
+    private boolean isGuaranteedPrefetch(String machineId) {
+        return rank == Rank.PREFETCH
+                && transferCountsByMachine.getOrDefault(machineId, 0)
+                        < state.getMachineOccupancies(machineId).size() / LOADS.workersPerGuaranteedPrefetch();
     }
 
     int getChargedWorkerCount() {
@@ -137,6 +151,7 @@ public final class LoadBudget {
             int unitCount = rank == Rank.PREFETCH ? 1 : LOADS.prefetchesPerStart();
             countsByMachine.put(worker.getMachineId(), getUnits(worker.getMachineId()) + unitCount);
             chargedWorkers.add(worker);
+            transferCountsByMachine.merge(worker.getMachineId(), 1, Integer::sum);
         }
     }
 

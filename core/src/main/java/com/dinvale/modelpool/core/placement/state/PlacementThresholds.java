@@ -69,7 +69,8 @@ public final class PlacementThresholds {
             /* maxQueueSlackShare= */ 0.75,
             /* prefetchRetryNanos= */ 300 * SECOND,
             /* startsPerCpu= */ 2,
-            /* prefetchesPerStart= */ 4);
+            /* prefetchesPerStart= */ 4,
+            /* workersPerGuaranteedPrefetch= */ 16);
     public static final Residency RESIDENCY = new Residency(
             /* minResidencyNanos= */ 5 * SECOND,
             /* minResidencyLoadCount= */ 2,
@@ -235,6 +236,7 @@ public final class PlacementThresholds {
      * @param prefetchRetryNanos bounds the transfers to a worker whose prefetch fails or is evicted from its cache
      * @param startsPerCpu a start also waits, for an evicted process to exit and for the next round
      * @param prefetchesPerStart a prefetch mostly waits, so this many count as one process start
+     * @param workersPerGuaranteedPrefetch one of this many workers of a machine may prefetch, however busy that is
      */
     public record Loads(
             long minBackoffNanos,
@@ -248,7 +250,8 @@ public final class PlacementThresholds {
             double maxQueueSlackShare,
             long prefetchRetryNanos,
             int startsPerCpu,
-            int prefetchesPerStart) {}
+            int prefetchesPerStart,
+            int workersPerGuaranteedPrefetch) {}
 
     /**
      * When a replica is evicted for another.
