@@ -68,7 +68,7 @@ final class WorkerMetrics implements MeterBinder {
         addCounter(
                 registry,
                 "service.seconds",
-                "Time that requests ran; a batch counts once",
+                "Slot time that requests have used",
                 () -> core.getEndpoint().getTotalServiceNanos() / 1e9);
         addCounter(
                 registry,

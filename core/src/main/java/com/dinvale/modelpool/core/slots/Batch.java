@@ -11,6 +11,7 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
     /** In the order of their inputs. Cancelled attempts stay until the batch ends. */
     final List<Attempt<P>> attempts;
 
+    final int slotCount;
     final long startNanos;
     private final ReplicaExecutor.Execution execution;
     private final Listener<P> listener;
@@ -28,6 +29,7 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
     Batch(SlotReplica<P> replica, List<Attempt<P>> attempts, BitSet slotIndexes, long nowNanos, Listener<P> listener) {
         this.replica = replica;
         this.attempts = attempts;
+        slotCount = slotIndexes.cardinality();
         startNanos = nowNanos;
         changeNanos = nowNanos;
         this.listener = listener;

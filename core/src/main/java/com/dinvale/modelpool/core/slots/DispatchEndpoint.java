@@ -395,7 +395,7 @@ public final class DispatchEndpoint<P> {
                 long preemptedNanos = ended.getSuspendedNanos();
                 long queueNanos = ended.startNanos - arrivalNanos + preemptedNanos;
                 getCounter(completionCounts, completed.getStatus()).incrementAndGet();
-                totalServiceNanos += serviceNanos / ended.attempts.size();
+                totalServiceNanos += serviceNanos * ended.slotCount / ended.attempts.size();
                 totalQueueNanos += queueNanos;
                 sendOrHoldResult(
                         WorkerMessage.newBuilder()
