@@ -163,6 +163,11 @@ public final class Planner {
         return ColdStartRules.listBlockedModels(state);
     }
 
+    /** Returns how many models the next round visits, apart from those whose periodic turn it is. */
+    int countDirtyModels() {
+        return state.getDirtyModels().size();
+    }
+
     public void planRound() {
         workers.updateLiveness();
         long termNanos = livenessClock.getNanos() - startNanos;

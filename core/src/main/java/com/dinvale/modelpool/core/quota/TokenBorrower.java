@@ -73,7 +73,7 @@ final class TokenBorrower {
     }
 
     private long getIntervalNanos() {
-        return THRESHOLDS.requestIntervalPerPeerNanos() * peers.sessions.size();
+        return THRESHOLDS.requestIntervalPerPeerNanos() * (peers.sessions.size() + peers.idleIds.size());
     }
 
     /** Returns the time from one request to the next, if the aggregator answers. */

@@ -84,6 +84,36 @@ class PlannerDemandTest {
     }
 
     @Test
+    void roundsVisitNeitherIdleModelsNorServedOnesWithoutNewDemand() {
+        pool.addWorkers(10, SimulatedPool.createSpec(2, 3072, 60));
+        pool.addModels(IntStream.range(0, 3000)
+                .mapToObj(index -> pool.createModel("tail-" + index, Priority.STANDARD, 16, 1, 0, 0))
+                .toArray(ModelPolicy.Builder[]::new));
+        IntStream.range(0, 100).forEach(index -> pool.ratesByModel.put("tail-" + index, 2.0));
+        pool.advanceSeconds(15);
+        pool.ratesByModel.clear();
+
+        pool.advanceSeconds(1);
+
+        assertThat(pool.listReady("tail-0")).hasSize(1);
+        assertThat(pool.planner.countDirtyModels()).isZero();
+    }
+
+    @Test
+    void surgeOnTwoThousandWorkersIsOrderedWithinTenRounds() {
+        pool.addWorkers(2000, SimulatedPool.createSpec(2, 3072, 3));
+        pool.addModels(pool.createModel("surging", Priority.BULK, 2048, 100, 0, 1));
+        pool.advanceSeconds(8);
+
+        pool.ratesByModel.put("surging", 30_000.0);
+        pool.advanceSeconds(0.25);
+
+        assertThat(pool.planner.createInspector().listWorkers())
+                .filteredOn(worker -> !worker.replicas().isEmpty())
+                .hasSizeGreaterThan(1500);
+    }
+
+    @Test
     void oneRequestLoadsOneReplicaThatBecomesStandby() {
         startPool(4, 3, createModel("cold", Priority.STANDARD));
 
