@@ -12,7 +12,7 @@ none was of use. Netty also accepted only 16 connections in each iteration of th
 address doubles its wait, which spares the followers. The handshake loop accepts the connections. That alone had [made it worse](../leader-failover.md), because the
 kernel's queue then outlasted the dials. The two were not measured separately again.
 
-`benchmarks/scale/kill_leader.py` on 32 idle CPUs, three alternating runs each. The earlier commit's script observed three kills for 30 s each, and the later one two for 20 s.
+`benchmarks/scale/kill_leader.py` (now `measure_leader.py`) on 32 idle CPUs, three alternating runs each. The earlier commit's script observed three kills for 30 s each, and the later one two for 20 s.
 
 | | dfe99c56, nine kills | With the fix, six kills |
 |---|---|---|
