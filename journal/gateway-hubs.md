@@ -33,9 +33,17 @@ quiet gateways know only those. Pools of up to eight gateways, and those whose h
 
 ## Result
 
-Messages per second between the gateways, in virtual time.
+Messages per second between the gateways, in virtual time, seed 1. The first column is computed; quota entries came on top of it.
 
-MESH_TABLE
+| Gateways | Heartbeats before | No aggregator | One aggregator | 200 quotas of 10 requests/s, spread over all gateways |
+|---|---|---|---|---|
+| 8 | 560 | 560 | 560 | 994 |
+| 20 | 3,800 | 1,525 | 1,805 | 4,568 |
+| 40 | 15,600 | 3,288 | 3,980 | **16,647** |
+| 100 | 99,000 | 8,760 | 10,650 | Not run |
+
+CPU time on real gateways was not measured. The random simulation, changed to have 12 gateways, 7 s without faults at its start and rarer faults,
+violated no promise in 444 seeds. Its ordinary runs with nine gateways have hubs too.
 
 ## Mistakes
 
