@@ -103,7 +103,7 @@ class PlannerDemandTest {
     void surgeOnTwoThousandWorkersIsOrderedWithinTenRounds() {
         pool.addWorkers(2000, SimulatedPool.createSpec(2, 3072, 3));
         pool.addModels(pool.createModel("surging", Priority.BULK, 2048, 100, 0, 1));
-        pool.advanceSeconds(8);
+        pool.advanceSeconds(12);
 
         pool.ratesByModel.put("surging", 30_000.0);
         pool.advanceSeconds(0.25);
