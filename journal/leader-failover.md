@@ -53,3 +53,18 @@ planning had 121; the tracker had 94. Nothing was changed.
 
 The independent check noticed that the wait could delay the loads of an acknowledged change beyond P4's 5 s. A change in the new term now ends it,
 at the price of the needless replica changes. One that the previous leader acknowledged, but died before planning, still waits.
+
+## Standby links
+
+A failover still cost each node one handshake with the new leader and one more for each redirect, and a cold controller completes about a thousand a second.
+
+| Option | Verdict |
+|---|---|
+| TLS session resumption | Not built. A node has no session with a follower unless it has connected before, and then it can keep the link |
+| Keep the link after a redirect | Part of the chosen option. Alone, it leaves 4,000 handshakes on each follower after the leader's death |
+| **Keep an idle link to every follower** | Chosen. A failover is one hello on an open link. A follower holds a link for each node, and answers 400 heartbeats a second for 4,000 |
+
+The links are opened within 10 s of a welcome, and only if it names the leader's address, which 0.4.0 does not. For 3.5 s after the loss of a leader, a node dials no other name of a controller.
+
+An idle link can die unnoticed, so one whose hello has no answer for 1.75 s is replaced. The first version thereby dropped the links of a leader that was only busy, and the
+handshakes returned. A node now tests such a link with a message that the controller's link thread answers by itself. [leader-threads.md](leader-threads.md) has the measurements.

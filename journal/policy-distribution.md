@@ -35,6 +35,21 @@ A worker reads only the models of its replicas, so an excerpt has just those. It
 
 `NodeSessionsTest` with 2,000 models on loopback, one run on a busy machine: 4,000 new sessions had their first policy after 1,388 ms instead of 2,184 ms. A small change costs more, because each worker's message is encoded separately: 239 to 313 ms instead of 155 to 221 ms.
 
+## Who needs a relay
+
+A gateway relays a revision to the workers that lack it, and learned which ones do from their replica tables. Every revision therefore sent a table on each
+link: 160,000 with 4,000 workers and 40 gateways.
+
+| Option | Verdict |
+|---|---|
+| A worker announces that it has no leader | Not built. Every failover then sends the same 160,000 messages |
+| A worker without a leader polls a few gateways | Not built. One that reaches only one gateway could miss the 5 s of P4 |
+| **The leader tells the gateways which workers lag** | Chosen: one `AppliedRevision` for each gateway, 0.5 s after the revision |
+
+A worker with a leader now sends no table for a revision, except to a gateway that relays it. So a gateway that gets no report, because it is cut off from the leader
+or runs 0.4.0, pays one excerpt and one table for each worker. The report covers only the leader's directory, since a gateway may know more workers.
+Gateways wait 1 s instead of 0.5 s before a relay, so that the report comes first. The counts follow from the protocol and its tests; they were not measured at 4,000 workers.
+
 ## `apply` with 2,000 models
 
 Wall seconds of `modelpool apply -f FILE`, JVM start included, three controllers. The rows ran one after another, under different loads.

@@ -1,0 +1,62 @@
+# The leader's threads, and the cost of a round
+
+## Problem
+
+With 4,000 workers, one thread read 16,000 heartbeats a second, wrote 10,000, encrypted and parsed all messages, and planned. It was 70 to 90% busy.
+Each round scanned all workers three times and all active models four times, and ordered at most 200 loads, so a surge of 3,600 needed 18 rounds.
+
+## I/O
+
+| Option | Verdict |
+|---|---|
+| Move the planner to a new thread | Not built. The sessions, the fence, the admin routes and the planner share their state without locks |
+| **Move the links to a new thread, `LinkThread`** | Chosen. Nothing else changes its thread |
+| Several link threads | Not built. One is under 40% busy |
+
+A heartbeat is queued without waking the event loop, and a round's timer runs behind the queue, so a round has seen every heartbeat that was read.
+If the link thread itself stalls, the clock of the workers' silence stands still. The queue is limited to 16 MiB, after which the link thread blocks.
+
+At first the event loop still sent the leader's heartbeats. In a failover its timer then waited behind thousands of hellos and reports, and 1,403 workers left the new
+leader as silent. The link thread now sends them while the event loop makes any progress. It stops for a stuck loop, which would not notice that it no longer leads.
+
+## Rounds
+
+| Cost | Now |
+|---|---|
+| The liveness of every worker | Workers are kept in the order of their last messages, and a round checks those that are overdue, disconnected or reported unreachable |
+| The demand of every active model | A round visits the *dirty* models: those with a report, a recent change or a pending load. A pass visits at most 1,000 others in 200 ms |
+| The sum over each model's gateways | A running sum; expired gateways leave from the head of a list |
+| Counting all starting replicas for each search | The budget counts a machine when it first considers it |
+| Models with thousands of replicas, of which one changes in every round | Planned every 2 to 8 rounds, unless they lack slots. So are the pool's totals |
+| Standby replicas and prefetches | A tenth of the thread each, and a hundredth after a pass that found nothing |
+| The summary for metrics, over all models | Over the active models and the few idle ones that it shows |
+| 200 loads in a round | 1,000, from a sample that grows with the need |
+
+These were measured together, not one by one. An idle model costs a round nothing, but passes over standby replicas and prefetches still visit it within their shares of the thread,
+because their greedy allocation depends on all earlier models. A new leader's first round plans every model once, which takes 0.4 to 0.8 s for 50,000.
+
+## Measurements
+
+`benchmarks/scale/measure_leader.py`. The pool prefetches throughout, at 500 to 900 copies a second.
+
+BENCH_TABLE
+
+All processes on three CPUs of a busy machine, with a flight recording, one run each. The synthetic nodes compete with the leader there, so only the CPU times mean much.
+
+| | Event loop: steady; in the surge | Link thread | Workers connected after the leader's kill |
+|---|---|---|---|
+| Before | 71%; 76% | | 3,676 after 20 s |
+| The link thread and standby links | 45%; 46% | 39% | All after 11.1 s |
+| Also the rounds, without the spacing of large models | 35%; 41% | 37% | All after 11.1 s |
+
+`benchmarks/placement/run.sh rounds 1 60 2 50000`, 400 workers and 50,000 further models of which 500 have traffic, one run each. Median and p99 of a round in ms:
+
+| | Steady | Surge | A tenth of the workers killed |
+|---|---|---|---|
+| Before | 1.4; 15.1 | 1.3; 24.4 | 1.4; 13.5 |
+| After | 1.0; 5.2 | 0.9; 5.3 | 0.9; 11.3 |
+
+## A wrong measurement
+
+The synthetic gateways shared a thread with their workers, and claimed 50 ms for each report. While that thread applied a surge's assignments, the reported rate
+fell, and the leader ordered the remaining loads late. They now have their own thread and report the real interval.
