@@ -66,5 +66,5 @@ A failover still cost each node one handshake with the new leader and one more f
 
 The links are opened within 10 s of a welcome, and only if it names the leader's address, which 0.4.0 does not. For 3.5 s after the loss of a leader, a node dials no other name of a controller.
 
-An idle link can die unnoticed, so one whose hello has no answer for 1.75 s is replaced. The first version thereby dropped the links of a leader that was only busy, and the
-handshakes returned. A node now tests such a link with a message that the controller's link thread answers by itself. [leader-threads.md](leader-threads.md) has the measurements.
+An idle link can die unnoticed, so one whose hello has no answer for 1.75 s is replaced. That would also drop the links of a leader that is only busy, and the first version's
+profile showed handshakes again. A node now tests such a link with a message that the controller's link thread answers by itself. [leader-threads.md](leader-threads.md) has the measurements.

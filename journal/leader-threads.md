@@ -16,8 +16,8 @@ Each round scanned all workers three times and all active models four times, and
 A heartbeat is queued without waking the event loop, and a round's timer runs behind the queue, so a round has seen every heartbeat that was read.
 If the link thread itself stalls, the clock of the workers' silence stands still. The queue is limited to 16 MiB, after which the link thread blocks.
 
-At first the event loop still sent the leader's heartbeats. In a failover its timer then waited behind thousands of hellos and reports, and 1,403 workers left the new
-leader as silent. The link thread now sends them while the event loop makes any progress. It stops for a stuck loop, which would not notice that it no longer leads.
+At first the event loop still sent the leader's heartbeats. In a failover on three CPUs, 1,403 workers then lost their new session, probably because that timer waited
+behind thousands of hellos and reports; afterwards 746 did. The link thread now sends them while the event loop makes any progress. It stops for a stuck loop, which would not notice that it no longer leads.
 
 ## Rounds
 
