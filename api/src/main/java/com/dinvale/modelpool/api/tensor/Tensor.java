@@ -22,7 +22,7 @@ public final class Tensor {
         this.dataType = dataType;
         this.shape = shape;
         this.data = data.slice().order(ByteOrder.LITTLE_ENDIAN);
-        checkContents(name, dataType, shape, this.data.limit(), this.data::getInt);
+        checkContents(name, dataType, shape, this.data.limit(), new IntReader(this.data));
     }
 
     /** Creates a {@code BYTES} tensor of shape [1]. */
@@ -97,5 +97,13 @@ public final class Tensor {
     /** Returns a new little-endian view of the contents. */
     public ByteBuffer getData() {
         return data.duplicate().order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Not a capturing lambda, which the nodes' JVM options make a call into the JVM. */
+    private record IntReader(ByteBuffer data) implements IntUnaryOperator {
+        @Override
+        public int applyAsInt(int offset) {
+            return data.getInt(offset);
+        }
     }
 }

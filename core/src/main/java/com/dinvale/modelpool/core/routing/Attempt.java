@@ -18,6 +18,7 @@ import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.selection.SlotReport;
 import com.dinvale.modelpool.core.routing.selection.Target;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,7 +139,7 @@ final class Attempt<P> {
         if (mode == DispatchMode.QUEUE) {
             awaitResult(transferNanos + model.gateway.roundTrip.getMeanNanos() + target.waitNanos(), sentNanos);
         } else {
-            setTimeout(transferNanos + model.getReplyTimeoutNanos(), this::onStartOverdue);
+            setTimeout(transferNanos + model.getReplyTimeoutNanos(), Attempt::onStartOverdue);
         }
     }
 
@@ -154,7 +155,7 @@ final class Attempt<P> {
         long remainingNanos =
                 sentNanos + getTransferNanos() + model.getReplyTimeoutNanos() - model.gateway.scheduler.getNanos();
         if (getTransferNanos() > 0 && remainingNanos > 0) {
-            setTimeout(remainingNanos, this::onStartOverdue);
+            setTimeout(remainingNanos, Attempt::onStartOverdue);
         } else {
             onReplyOverdue();
         }
@@ -210,7 +211,7 @@ final class Attempt<P> {
             expectedStartNanos += creditWaitNanos;
             session.sendResultCredit(id, model.name);
             initialTransferNanos = session.getTransferNanos(id);
-            setTimeout(model.getReplyTimeoutNanos(), this::probeProgress);
+            setTimeout(model.getReplyTimeoutNanos(), Attempt::probeProgress);
         }
     }
 
@@ -229,7 +230,7 @@ final class Attempt<P> {
                 waitNanos
                         + Math.min(peers.serviceTime.getUpperBoundNanos(), peers.getLateNanos())
                         + model.getDetectionNanos(),
-                this::probeProgress);
+                Attempt::probeProgress);
     }
 
     private void probeProgress() {
@@ -239,7 +240,7 @@ final class Attempt<P> {
         long marginNanos = Math.min(
                 replica.health.peers.serviceTime.getExcessNanos() + computedNanos,
                 model.getPolicy().getDeadlineNanos() / THRESHOLDS.probeMarginDivisor());
-        setTimeout(model.getReplyTimeoutNanos() + marginNanos, this::onReplyOverdue);
+        setTimeout(model.getReplyTimeoutNanos() + marginNanos, Attempt::onReplyOverdue);
     }
 
     /** {@code progress} is null if the worker does not hold the attempt. */
@@ -290,7 +291,7 @@ final class Attempt<P> {
         }
         setTimeout(
                 Math.max(Math.max(meanNanos / 2, model.getDetectionNanos()), THRESHOLDS.pollNanos()),
-                this::probeProgress);
+                Attempt::probeProgress);
         long overrunNanos = 2 * peers.serviceTime.getUpperBoundNanos();
         // A large batch may take longer, but its requests need the other half of their time for running alone.
         long batchOverrunNanos =
@@ -325,7 +326,7 @@ final class Attempt<P> {
     /** Where the executions lack CPU time, so do the replies. */
     private void onReplyOverdue() {
         if (arePeersStalled()) {
-            setTimeout(replica.health.peers.serviceTime.getMeanNanos() / 2, this::onSilence);
+            setTimeout(replica.health.peers.serviceTime.getMeanNanos() / 2, Attempt::onSilence);
         } else {
             onSilence();
         }
@@ -343,7 +344,7 @@ final class Attempt<P> {
     private void awaitCrashReport() {
         long delayNanos = model.getHedgeDelayNanos(stopNanos - model.gateway.scheduler.getNanos());
         if (delayNanos > 0) {
-            setTimeout(delayNanos, this::markOverdue);
+            setTimeout(delayNanos, Attempt::markOverdue);
         } else {
             markOverdue();
         }
@@ -511,21 +512,29 @@ final class Attempt<P> {
         route.replicas.onAttemptEnded(target, call.criteria, report, nowNanos);
     }
 
-    private void setTimeout(long timeoutNanos, Runnable task) {
+    private void setTimeout(long timeoutNanos, Consumer<Attempt<P>> task) {
         cancelTimeout();
         if (route.hedging && isPending()) {
-            timer = model.gateway.timeouts.schedule(timeoutNanos, () -> extendTimeout(task));
+            timer = model.gateway.timeouts.schedule(timeoutNanos, new Timeout<>(this, task));
         }
     }
 
     /** Where most workers wait for a CPU, so do their replies, and a probe or a hedge would lengthen the wait. */
-    private void extendTimeout(Runnable task) {
+    private void extendTimeout(Consumer<Attempt<P>> task) {
         long extensionNanos =
                 Math.min(model.estimateShortageNanos(), model.getPolicy().getDeadlineNanos() / 2);
         if (extensionNanos > 0) {
-            timer = model.gateway.timeouts.schedule(extensionNanos, task);
+            timer = model.gateway.timeouts.schedule(extensionNanos, () -> task.accept(this));
         } else {
-            task.run();
+            task.accept(this);
+        }
+    }
+
+    /** Each attempt starts one or two, and the gateway's JVM options make a capturing lambda a call into the JVM. */
+    private record Timeout<P>(Attempt<P> attempt, Consumer<Attempt<P>> task) implements Runnable {
+        @Override
+        public void run() {
+            attempt.extendTimeout(task);
         }
     }
 

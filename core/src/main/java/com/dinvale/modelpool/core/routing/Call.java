@@ -462,7 +462,15 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         if (deadlineTimer != null) {
             deadlineTimer.cancel();
         }
-        deadlineTimer = scheduler.schedule(getRemainingNanos(scheduler.getNanos()), this::onDeadline);
+        deadlineTimer = scheduler.schedule(getRemainingNanos(scheduler.getNanos()), new Deadline(this));
+    }
+
+    /** Not a lambda, for the reason at {@code Attempt.Timeout}. */
+    private record Deadline(Call<?> call) implements Runnable {
+        @Override
+        public void run() {
+            call.onDeadline();
+        }
     }
 
     private void onDeadline() {

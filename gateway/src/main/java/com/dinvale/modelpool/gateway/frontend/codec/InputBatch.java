@@ -9,12 +9,21 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Validates input tensors and assembles their {@link TensorBatch}. Large contents are shared, not copied. */
 final class InputBatch implements AutoCloseable {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Entry(byte[] header, ByteBuf source, int index, int length) {}
+
+    /** Not a capturing lambda, which the gateway's JVM options make a call into the JVM. */
+    private record IntReader(ByteBuf source, int index) implements IntUnaryOperator {
+        @Override
+        public int applyAsInt(int offset) {
+            return source.getIntLE(index + offset);
+        }
+    }
 
     private final ByteBufAllocator allocator;
     private final int bodyBytes;
@@ -52,7 +61,7 @@ final class InputBatch implements AutoCloseable {
     }
 
     void addRaw(String name, DataType dataType, long[] shape, ByteBuf source, int index, int length) {
-        Tensor.checkContents(name, dataType, shape, length, offset -> source.getIntLE(index + offset));
+        Tensor.checkContents(name, dataType, shape, length, new IntReader(source, index));
         byte[] header = TensorBatch.encodeHeader(name, dataType, shape, length);
         if (entries.put(name, new Entry(header, source, index, length)) != null) {
             throw new InvalidInputException("input '" + name + "' appears twice");
