@@ -6,6 +6,6 @@
 
 **Cause.** A channel that closes while it moves between threads gets no `channelInactive`, so the proxy closes its HTTP/2 streams itself. If Netty's codec had closed them first, with a void promise, the second close tried to add a listener to that promise. The gateway had the same code.
 
-**Fix.** Both pass the codec's own promise.
+**Fix.** Both passed the codec's own promise. The [server that replaced them](../http-server.md) closes its streams without one.
 
-**Test.** `Http2CallerConnectionTest`, and `ReplyDeliveryTest.callsCanBeClosedAfterTheCodecHasClosedItsStreams`.
+**Test.** the end of every `Http2ServerConnectionTest`, and `ReplyDeliveryTest.callsCanBeClosedAfterTheCodecHasClosedItsStreams`.

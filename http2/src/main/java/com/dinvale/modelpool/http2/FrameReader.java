@@ -6,11 +6,13 @@ import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
 import static io.netty.handler.codec.http2.Http2Exception.connectionError;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
+import io.netty.util.ReferenceCountUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,7 @@ final class FrameReader {
     /** What remains of the client's preface. */
     private ByteBuf expectedPreface;
 
+    /** Like {@link #partialBlock}, it is in direct memory, because the heap could not hold one for each connection. */
     private @Nullable ByteBuf partialFrame;
 
     /** The fragments of a header block that awaits a CONTINUATION frame. */
@@ -63,6 +66,10 @@ final class FrameReader {
     /** Discards all further input, including the rest of the current read. */
     void stop() {
         stopped = true;
+        ReferenceCountUtil.release(partialFrame);
+        ReferenceCountUtil.release(partialBlock);
+        partialFrame = null;
+        partialBlock = null;
     }
 
     void readInput(ByteBuf input) throws Http2Exception {
@@ -106,13 +113,19 @@ final class FrameReader {
     }
 
     private void collectFrame(ByteBuf input) throws Http2Exception {
-        ByteBuf frame = partialFrame != null ? partialFrame : Unpooled.buffer();
+        if (partialFrame == null) {
+            partialFrame = ByteBufAllocator.DEFAULT.ioBuffer(
+                    countRequiredBytes(input), FRAME_HEADER_LENGTH + Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE);
+        }
+        ByteBuf frame = partialFrame;
         frame.writeBytes(input, Math.min(input.readableBytes(), countRequiredBytes(frame) - frame.readableBytes()));
-        if (frame.readableBytes() < countRequiredBytes(frame)) {
-            partialFrame = frame;
-        } else {
+        if (frame.readableBytes() == countRequiredBytes(frame)) {
             partialFrame = null;
-            readFrame(frame);
+            try {
+                readFrame(frame);
+            } finally {
+                frame.release();
+            }
         }
     }
 
@@ -194,10 +207,17 @@ final class FrameReader {
             throw connectionError(PROTOCOL_ERROR, "a header block exceeds %d bytes", maxHeaderBlockBytes);
         }
         if ((flags & Http2Flags.END_HEADERS) == 0) {
-            partialBlock = (block == null ? Unpooled.buffer() : block).writeBytes(fragment);
+            partialBlock = block == null ? ByteBufAllocator.DEFAULT.ioBuffer(0, maxHeaderBlockBytes) : block;
+            partialBlock.writeBytes(fragment);
+        } else if (block == null) {
+            listener.readHeaderBlock(streamId, fragment, endOfStream);
         } else {
             partialBlock = null;
-            listener.readHeaderBlock(streamId, block == null ? fragment : block.writeBytes(fragment), endOfStream);
+            try {
+                listener.readHeaderBlock(streamId, block.writeBytes(fragment), endOfStream);
+            } finally {
+                block.release();
+            }
         }
     }
 

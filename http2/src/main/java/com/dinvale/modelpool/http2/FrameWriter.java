@@ -39,7 +39,6 @@ final class FrameWriter {
     private final Consumer<ByteBuf> chunkConsumer;
     private final DefaultHttp2HeadersEncoder encoder =
             new DefaultHttp2HeadersEncoder((name, value) -> isVarying(name), /* ignoreMaxHeaderListSize= */ true);
-    private final ByteBuf headerBlock = Unpooled.buffer(0);
     private @Nullable ByteBuf chunk;
     private int lastChunkBytes;
 
@@ -85,12 +84,13 @@ final class FrameWriter {
     }
 
     private byte[] encodeHeaders(int streamId, Http2Headers headers) {
+        ByteBuf block = Unpooled.buffer(MIN_CHUNK_BYTES);
         try {
-            encoder.encodeHeaders(streamId, headers, headerBlock.clear());
+            encoder.encodeHeaders(streamId, headers, block);
         } catch (Http2Exception e) {
             throw new IllegalStateException("cannot encode the headers of stream " + streamId, e);
         }
-        return ByteBufUtil.getBytes(headerBlock);
+        return ByteBufUtil.getBytes(block);
     }
 
     /** Appends each field as a literal without indexing (RFC 7541, section 6.2.2). */

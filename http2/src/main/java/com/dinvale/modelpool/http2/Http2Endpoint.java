@@ -22,17 +22,15 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Either end of an HTTP/2 connection: its streams, flow control and control frames. The frames of one loop iteration
- * share a system call, and streams with large bodies take turns, a frame each (journal/http-server.md). Confined to the
+ * share a system call (journal/http-server.md). Confined to the
  * channel's thread.
  *
  * <p>Receive windows only schedule the peer's writes. The callers' buffer budgets bound memory, so a peer that exceeds a
@@ -64,15 +62,12 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
     private final HeaderBlockCache decodedBlocks = new HeaderBlockCache();
     private final IntObjectMap<S> streams = new IntObjectHashMap<>();
 
-    /** The streams that have unsent data and may have a window for it. */
-    private final Queue<S> sendingStreams = new ArrayDeque<>();
-
+    private final SendQueue<S> sendQueue = new SendQueue<>(writer, this::onOutputComplete);
     private final Runnable flushTask = this::runFlushTask;
     private final Runnable resumeTask = this::resumeWriting;
     private @Nullable ChannelHandlerContext context;
     private int lastStreamId;
     private int firstWindowBytes;
-    private int sendWindowBytes = DEFAULT_WINDOW_SIZE;
     private int receiveWindowBytes = DEFAULT_WINDOW_SIZE;
     private int peerStreamWindowBytes = DEFAULT_WINDOW_SIZE;
     private long peerMaxStreamCount = Integer.MAX_VALUE;
@@ -230,7 +225,7 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (context.channel().isWritable()) {
             dataBacklogBytes = 0;
-            if (!flushing && !sendingStreams.isEmpty()) {
+            if (!flushing && canSendData()) {
                 scheduleFlush();
             }
         }
@@ -246,7 +241,6 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
         ended = true;
         reader.stop();
         writer.discardChunk();
-        sendingStreams.clear();
         List.copyOf(streams.values()).forEach(this::closeStream);
     }
 
@@ -273,7 +267,7 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
     }
 
     /** Forgets {@code stream} without a frame. Does nothing if it is closed. */
-    protected final void closeStream(S stream) {
+    public final void closeStream(S stream) {
         if (!stream.closed) {
             stream.closed = true;
             abortStream(stream);
@@ -284,18 +278,11 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
 
     private void abortStream(S stream) {
         stream.aborted = true;
-        if (stream.queued) {
-            stream.queued = false;
-            sendingStreams.remove(stream);
-        }
-        if (stream.unsentData != null) {
-            stream.unsentData.release();
-            stream.unsentData = null;
-        }
+        sendQueue.removeStream(stream);
     }
 
     /** Writes the first header block of {@code stream}, or its trailers. {@code headers} must not change afterwards. */
-    protected final void writeHeaders(S stream, Http2Headers headers, boolean endOfStream) {
+    public final void writeHeaders(S stream, Http2Headers headers, boolean endOfStream) {
         if (stream.aborted || stream.outputEnded) {
             return;
         }
@@ -313,14 +300,14 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
     }
 
     /** Whether {@link #writeData} would encode {@code byteCount} bytes at once, ahead of other streams' unsent data. */
-    protected final boolean canWriteAtOnce(S stream, int byteCount) {
+    public final boolean canWriteAtOnce(S stream, int byteCount) {
         return stream.unsentData == null
-                && byteCount <= Math.min(FrameWriter.MAX_FRAME_BYTES, Math.min(stream.sendWindowBytes, sendWindowBytes))
+                && byteCount <= sendQueue.getMaxFrameBytes(stream)
                 && getContext().channel().isWritable();
     }
 
     /** Takes ownership of {@code data}, whose reader index shows how much has been encoded. */
-    protected final void writeData(S stream, ByteBuf data, boolean endOfStream) {
+    public final void writeData(S stream, ByteBuf data, boolean endOfStream) {
         if (stream.aborted || stream.outputEnded) {
             data.release();
             return;
@@ -329,62 +316,19 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
         boolean atOnce = canWriteAtOnce(stream, data.readableBytes());
         stream.unsentData = stream.unsentData == null ? data : Unpooled.wrappedBuffer(stream.unsentData, data);
         if (atOnce) {
-            writeDataFrame(stream, data, data.readableBytes());
+            sendQueue.writeFrame(stream, data, data.readableBytes());
         } else {
-            enqueueStream(stream);
+            sendQueue.addStream(stream);
         }
         scheduleFlush();
     }
 
-    private void enqueueStream(S stream) {
-        if (!stream.queued && stream.unsentData != null) {
-            stream.queued = true;
-            sendingStreams.add(stream);
-        }
-    }
-
-    private void writeDataFrame(S stream, ByteBuf data, int frameBytes) {
-        boolean last = frameBytes == data.readableBytes();
-        Http2Headers trailers = stream.unsentTrailers;
-        int flags = last && stream.outputEnded && trailers == null ? Http2Flags.END_STREAM : 0;
-        stream.sendWindowBytes -= frameBytes;
-        sendWindowBytes -= frameBytes;
-        writer.writeFrame(Http2FrameTypes.DATA, flags, stream.id, data, frameBytes);
-        if (last) {
-            stream.unsentData = null;
-            data.release();
-            if (trailers != null) {
-                writer.writeHeaders(stream.id, trailers, List.of(), true);
-            }
-            if (stream.outputEnded) {
-                onOutputComplete(stream);
-            }
-        }
-    }
-
     private boolean canSendData() {
-        return !sendingStreams.isEmpty()
-                && sendWindowBytes > 0
-                && getContext().channel().isWritable();
-    }
-
-    private void writeQueuedData() {
-        for (int budgetBytes = MAX_WRITE_BYTES; budgetBytes > 0 && sendWindowBytes > 0 && !sendingStreams.isEmpty(); ) {
-            S stream = sendingStreams.remove();
-            stream.queued = false;
-            ByteBuf data = stream.unsentData;
-            if (data != null && (stream.sendWindowBytes > 0 || !data.isReadable())) {
-                int windowBytes = Math.clamp(stream.sendWindowBytes, 0, sendWindowBytes);
-                int frameBytes = Math.min(data.readableBytes(), Math.min(FrameWriter.MAX_FRAME_BYTES, windowBytes));
-                writeDataFrame(stream, data, frameBytes);
-                enqueueStream(stream);
-                budgetBytes -= frameBytes;
-            }
-        }
+        return sendQueue.hasSendableData() && getContext().channel().isWritable();
     }
 
     /** Resets {@code stream}, and drops its unsent data. Does nothing after a reset. */
-    protected final void resetStream(S stream, Http2Error error) {
+    public final void resetStream(S stream, Http2Error error) {
         if (!stream.aborted) {
             abortStream(stream);
             writeIntegerFrame(Http2FrameTypes.RST_STREAM, stream.id, (int) error.code());
@@ -393,7 +337,7 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
     }
 
     /** Raises the window of {@code stream} to {@code targetBytes}, if the peer has used half of that. */
-    protected final void refillWindow(S stream, int targetBytes) {
+    public final void refillWindow(S stream, int targetBytes) {
         if (stream.receiveWindowBytes <= targetBytes / 2 && !stream.aborted && !stream.inputEnded) {
             // A peer that has exceeded its window cannot take more than the protocol's maximum.
             int incrementBytes = (int) Math.min((long) targetBytes - stream.receiveWindowBytes, Integer.MAX_VALUE);
@@ -451,8 +395,13 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
     }
 
     private void writeChunk(ByteBuf chunk) {
-        unflushed = true;
-        getContext().write(chunk, createWritePromise());
+        if (getContext().channel().isActive()) {
+            unflushed = true;
+            getContext().write(chunk, createWritePromise());
+        } else {
+            // The write would fail at once, and close streams in the middle of a frame. They close with the channel.
+            chunk.release();
+        }
     }
 
     /** Flushes at the end of the current read, if there is one, and otherwise at the end of the loop iteration. */
@@ -505,7 +454,7 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
     private void flushOnce() {
         boolean sendsData = canSendData();
         if (sendsData) {
-            writeQueuedData();
+            sendQueue.writeFrames(MAX_WRITE_BYTES);
         }
         beforeFlush();
         writer.finishChunk();
@@ -673,7 +622,8 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
             if (streamId != 0 && stream == null) {
                 return;
             }
-            long windowBytes = (long) (stream == null ? sendWindowBytes : stream.sendWindowBytes) + incrementBytes;
+            long windowBytes =
+                    (long) (stream == null ? sendQueue.connectionWindowBytes : stream.sendWindowBytes) + incrementBytes;
             if (incrementBytes == 0 || windowBytes > Integer.MAX_VALUE) {
                 Http2Exception error = Http2Exception.streamError(
                         streamId,
@@ -686,12 +636,12 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
                 }
                 onStreamError(stream, error);
             } else if (stream == null) {
-                sendWindowBytes = (int) windowBytes;
+                sendQueue.connectionWindowBytes = (int) windowBytes;
             } else {
                 stream.sendWindowBytes = (int) windowBytes;
-                enqueueStream(stream);
+                sendQueue.addStream(stream);
             }
-            if (!sendingStreams.isEmpty()) {
+            if (canSendData()) {
                 scheduleFlush();
             }
         }
@@ -717,7 +667,7 @@ public abstract class Http2Endpoint<S extends EndpointStream> extends ChannelDup
                 for (S stream : streams.values()) {
                     stream.sendWindowBytes =
                             checkWindow(stream.sendWindowBytes + streamWindowBytes - peerStreamWindowBytes);
-                    enqueueStream(stream);
+                    sendQueue.addStream(stream);
                 }
                 peerStreamWindowBytes = (int) streamWindowBytes;
             }

@@ -40,6 +40,11 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
         return connection;
     }
 
+    /** Whether the service has got the request. */
+    boolean isStarted() {
+        return started;
+    }
+
     @Override
     public void setListener(RequestListener listener) {
         this.listener = listener;
@@ -52,7 +57,7 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
 
     @Override
     protected void readHeaders(Http2Headers headers, boolean endOfStream) {
-        if (!started) {
+        if (!started && !isHeadersSent()) {
             started = true;
             HttpHead head = new HttpHead.Http2(headers);
             headOnly = HttpMethod.HEAD.asciiName().contentEquals(head.getMethod());
@@ -80,7 +85,7 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
             connection.service.onDataDiscarded();
         }
         if (endOfStream && replyWritten) {
-            connection.closeExchange(this);
+            connection.closeStream(this);
         }
     }
 
@@ -119,7 +124,7 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
 
     /** Whether a body of {@code byteCount} would be encoded at once, so that nothing holds it afterwards. */
     public boolean canWriteAtOnce(int byteCount) {
-        return connection.canSendAtOnce(this, byteCount);
+        return connection.canWriteAtOnce(this, byteCount);
     }
 
     /** After {@link #writeMessage}, the fields of {@code headers} must be valid as trailers. */
@@ -131,7 +136,7 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
         boolean needsLength = dataBytes > Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE
                 && trailers == null
                 && !headers.contains(HttpHeaderNames.CONTENT_LENGTH);
-        connection.sendHeaders(
+        connection.writeHeaders(
                 this,
                 needsLength
                         ? new DefaultHttp2Headers(false).add(headers).setInt(HttpHeaderNames.CONTENT_LENGTH, dataBytes)
@@ -140,7 +145,7 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
         if (dataBytes == 0) {
             body.release();
         } else {
-            connection.sendData(this, body, trailers == null);
+            connection.writeData(this, body, trailers == null);
         }
         if (trailers != null) {
             writeTrailers(trailers);
@@ -150,19 +155,19 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
     /** Writes part of a streamed reply, the first one after {@code headers}. Takes ownership of {@code message}. */
     public void writeMessage(Http2Headers headers, ByteBuf message) {
         if (!isHeadersSent()) {
-            connection.sendHeaders(this, headers, false);
+            connection.writeHeaders(this, headers, false);
         }
-        connection.sendData(this, message, false);
+        connection.writeData(this, message, false);
     }
 
     /** Ends a streamed reply. */
     public void writeTrailers(Http2Headers trailers) {
-        connection.sendHeaders(this, trailers, true);
+        connection.writeHeaders(this, trailers, true);
     }
 
     /** Resets the stream in a way that tells the client that it may repeat the request. */
     public void refuseStream() {
-        connection.resetExchange(this, Http2Error.REFUSED_STREAM);
+        connection.resetStream(this, Http2Error.REFUSED_STREAM);
     }
 
     @Override

@@ -1,7 +1,6 @@
 package com.dinvale.modelpool.transport.http;
 
 import com.dinvale.modelpool.http2.Http2Endpoint;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -11,7 +10,6 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2Headers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -108,7 +106,7 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
 
     @Override
     protected void onStreamError(Http2Exchange exchange, Http2Exception error) {
-        if (error instanceof Http2Exception.HeaderListSizeException && exchange.listener == null) {
+        if (error instanceof Http2Exception.HeaderListSizeException && !exchange.isStarted()) {
             exchange.writeReply(new DefaultHttp2Headers().status("431"), Unpooled.EMPTY_BUFFER, null);
         } else {
             resetStream(exchange, error.error());
@@ -168,26 +166,6 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
                         : Math.max(initialWindowBytes, SHARED_WINDOW_BYTES / sharingUploadCount));
     }
 
-    boolean canSendAtOnce(Http2Exchange exchange, int byteCount) {
-        return canWriteAtOnce(exchange, byteCount);
-    }
-
-    void sendHeaders(Http2Exchange exchange, Http2Headers headers, boolean endOfStream) {
-        writeHeaders(exchange, headers, endOfStream);
-    }
-
-    void sendData(Http2Exchange exchange, ByteBuf data, boolean endOfStream) {
-        writeData(exchange, data, endOfStream);
-    }
-
-    void resetExchange(Http2Exchange exchange, Http2Error error) {
-        resetStream(exchange, error);
-    }
-
-    void closeExchange(Http2Exchange exchange) {
-        closeStream(exchange);
-    }
-
     /** The stream keeps its reservation until its reset is written. If the client does not even read that, all end. */
     void abortExchange(Http2Exchange exchange) {
         if (!exchange.isAborted()) {
@@ -206,6 +184,11 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
 
     @Override
     protected void onOutputComplete(Http2Exchange exchange) {
+        if (exchange.isAborted() && !exchange.isStarted()) {
+            // A client may open any number of streams that are refused.
+            closeStream(exchange);
+            return;
+        }
         if (completedStreams == null) {
             completedStreams = new CompletedStreams();
         }

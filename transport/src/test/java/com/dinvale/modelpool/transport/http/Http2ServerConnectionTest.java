@@ -86,6 +86,7 @@ class Http2ServerConnectionTest {
     }
 
     private final class EchoService implements HttpService {
+        final AtomicInteger startCount = new AtomicInteger();
         final Channel channel;
         final Http2ServerConnection connection;
         final Map<String, Http2Headers> replyHeaders = new HashMap<>();
@@ -101,6 +102,7 @@ class Http2ServerConnectionTest {
         @Override
         public void startRequest(ServerExchange exchange, HttpHead head) {
             ByteBuf body = Unpooled.buffer();
+            startCount.incrementAndGet();
             listenerCount.incrementAndGet();
             exchange.setListener(new RequestListener() {
                 @Override
@@ -370,6 +372,14 @@ class Http2ServerConnectionTest {
                 .filteredOn(frame -> frame.streamId() == 1)
                 .extracting(frame -> frame.headers().status().toString())
                 .containsExactly("431");
+    }
+
+    @Test
+    void trailersOfARefusedRequestStartNoCall() throws Exception {
+        addFrame(HEADERS, END_HEADERS, 1, encodeHeaders("/", "echo", "a".repeat(1024)));
+        addFrame(HEADERS, END_HEADERS | END_STREAM, 1, encodeHeaders("/"));
+        exchangeFrames();
+        assertThat(service.startCount).hasValue(0);
     }
 
     @Test

@@ -1,0 +1,19 @@
+# Duplicates and retries under overload
+
+The proxy and the Java client earned a tenth of a duplicate with every call, and saved up to 2,000. A refused call earned as much as a served
+one. When CPU time is short, gateways answer pings late, so callers sent their duplicates just when these added to the cause: 10% more
+uploads for good, after a burst of 2,000.
+
+| Option | Why not, or why |
+|---|---|
+| No duplicates while a gateway says that it is overloaded | A new signal and a threshold; a starved gateway sends it late |
+| Each overload costs one token, as in gRPC's throttling | Savings large enough for a gateway's calls in flight would take 2,000 failures to drain |
+| Each overload halves the savings | Eleven refusals after a worker's death would leave nothing for a gateway's pause |
+| **Served calls earn a tenth, and each overload takes 1/32 of the savings, at least one** | The savings settle at 3.2 divided by the share of overloads: all 2,000 at 0.1%, 300 at 1%, none from 9% on |
+
+An overload is `NO_CAPACITY`, `QUOTA_EXCEEDED` or `DEADLINE`, from a gateway or at the caller's own timer. A failure that its gateway marks as
+degraded does not count, because another gateway can serve it. A total overload ends duplicates within 200 calls (`RetryBudgetTest`). The
+Java client's retries of refusals follow the same rule with savings of 10.
+
+The cost: a model that is over its quota loses the calls of a gateway that dies. Their duplicates found no spare quota before either.
+
