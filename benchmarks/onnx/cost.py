@@ -197,14 +197,15 @@ def is_listening(port: int) -> bool:
 
 def start_benchmark(stack: contextlib.ExitStack, arguments: argparse.Namespace) -> Benchmark:
     cpus = sorted(os.sched_getaffinity(0))
-    worker_cpus = cpus[2:] if len(cpus) >= arguments.threads + 2 else cpus
+    gateway_cpus, other_cpus = cpus[1 : 1 + arguments.gateway_cpus], cpus[1 + arguments.gateway_cpus :]
+    worker_cpus = other_cpus if len(other_cpus) >= arguments.threads else cpus
     options = ["--workers=1", f"--worker-slots={len(worker_cpus)}", "--worker-memory=8GiB", "--allow-process-runtime"]
     cluster = stack.enter_context(start_cluster(arguments.installation, *options, *["--tls"] * arguments.tls))
     key_file = cluster.directory / "client.key"
     cluster.run_command("keys", "create", "clients", "--models=*", "--secret-file", key_file)
     (gateway,), (worker,) = cluster.list_nodes("gateway"), cluster.list_nodes("worker")
     process_ids = {
-        "gateway": restart_node(stack, gateway, cpus[1:2]),
+        "gateway": restart_node(stack, gateway, gateway_cpus),
         "worker": restart_node(stack, worker, worker_cpus),
     }
     for node in cluster.list_nodes("controller") + cluster.list_nodes("store"):
@@ -234,6 +235,7 @@ def main() -> int:
     parser.add_argument("--tls", action="store_true", help="on every hop except from the client to the proxy")
     parser.add_argument("--max-batch-size", type=int, default=1)
     parser.add_argument("--threads", type=int, default=1)
+    parser.add_argument("--gateway-cpus", type=int, default=1)
     parser.add_argument("--concurrency", type=int, help="requests in flight at saturation; by default, the workload's")
     parser.add_argument("--seconds", type=float, default=3, help="of one run at saturation")
     parser.add_argument("--repeats", type=int, default=3)

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.infer;
 
+import com.dinvale.modelpool.client.admin.AdminReply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.ByteSizes;
@@ -126,9 +127,7 @@ public final class MeasureCommand implements Callable<Integer> {
                 ObjectNode report = createReport(peakMemoryBytes)
                         .put(
                                 ModelProfile.THREADS_KEY,
-                                admin == null
-                                        ? null
-                                        : (Integer) entry.path("threads").asInt(1));
+                                entry.isMissingNode() ? null : (Integer) entry.path("threads").asInt(1));
                 System.out.println((advice == null ? report : advice.addTo(report)).toPrettyString());
             } else {
                 System.out.println(formatText(peakMemoryBytes) + (advice == null ? "" : advice.formatText()));
@@ -152,7 +151,7 @@ public final class MeasureCommand implements Callable<Integer> {
         return new Advice(
                 batches.runTrial(duration, maxBatchMillis),
                 TensorRows.countRows(first.inputs()),
-                admin == null || threadCounts.isEmpty()
+                admin == null || entry.isMissingNode() || threadCounts.isEmpty()
                         ? ThreadTrial.estimateThreads(serviceNanos.getMean() / 1e6)
                         : ThreadTrial.measureThreads(admin, timer, entry, first, threadCounts, duration));
     }
@@ -236,7 +235,9 @@ public final class MeasureCommand implements Callable<Integer> {
 
     /** Returns a missing node without access to the admin API. The model's name follows {@code pathPrefix}. */
     private JsonNode queryAdmin(@Nullable AdminClient admin, String pathPrefix) {
-        return admin == null ? MissingNode.getInstance() : admin.getJson(pathPrefix + URLEncoder.encode(model, UTF_8));
+        AdminReply reply = admin == null ? null : admin.sendRequest("GET", pathPrefix + URLEncoder.encode(model, UTF_8), null);
+        // A controller of 0.4.0 does not serve single entries.
+        return reply == null || reply.status() == 404 ? MissingNode.getInstance() : reply.requireSuccess();
     }
 
     private String formatText(long peakMemoryBytes) {
