@@ -59,8 +59,7 @@ batches of 1 to 4 requests on 1 to 3 slots, and checks that every dispatch has o
 
 ## What remains
 
-- `RequestRunner` binds a request's thread to all of its slots, but runs batches of one on one thread. The pool file has no `batching` or `threads`.
-- Gateways and the planner count one request per slot. A replica's status must carry its concurrency, and `Completed` the batch size.
-- Placement must reserve exclusive slots in multiples of `getSlotsPerBatch`.
+[Batching](batching.md) and [threads](threads.md) have been built on this interface since.
+
 - The waits of a program's own threads count as blocked time, because only its supervisor's thread is measured.
 - `RequestMeter` adds six system calls to a request of a model that computes. Their cost is not measured.

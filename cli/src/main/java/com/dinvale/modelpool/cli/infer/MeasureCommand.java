@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.cli.infer;
 
-import com.dinvale.modelpool.client.admin.AdminReply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.ByteSizes;
@@ -15,6 +14,7 @@ import com.dinvale.modelpool.client.InferenceReply;
 import com.dinvale.modelpool.client.InferenceRequest;
 import com.dinvale.modelpool.client.ModelPoolClient;
 import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.client.admin.AdminReply;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
 import java.net.URLEncoder;
 import java.nio.file.Path;
@@ -127,7 +127,9 @@ public final class MeasureCommand implements Callable<Integer> {
                 ObjectNode report = createReport(peakMemoryBytes)
                         .put(
                                 ModelProfile.THREADS_KEY,
-                                entry.isMissingNode() ? null : (Integer) entry.path("threads").asInt(1));
+                                entry.isMissingNode()
+                                        ? null
+                                        : (Integer) entry.path("threads").asInt(1));
                 System.out.println((advice == null ? report : advice.addTo(report)).toPrettyString());
             } else {
                 System.out.println(formatText(peakMemoryBytes) + (advice == null ? "" : advice.formatText()));
@@ -235,7 +237,8 @@ public final class MeasureCommand implements Callable<Integer> {
 
     /** Returns a missing node without access to the admin API. The model's name follows {@code pathPrefix}. */
     private JsonNode queryAdmin(@Nullable AdminClient admin, String pathPrefix) {
-        AdminReply reply = admin == null ? null : admin.sendRequest("GET", pathPrefix + URLEncoder.encode(model, UTF_8), null);
+        AdminReply reply =
+                admin == null ? null : admin.sendRequest("GET", pathPrefix + URLEncoder.encode(model, UTF_8), null);
         // A controller of 0.4.0 does not serve single entries.
         return reply == null || reply.status() == 404 ? MissingNode.getInstance() : reply.requireSuccess();
     }

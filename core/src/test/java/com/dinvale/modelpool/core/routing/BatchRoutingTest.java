@@ -2,12 +2,17 @@ package com.dinvale.modelpool.core.routing;
 
 import static com.dinvale.modelpool.core.routing.VirtualPool.MILLISECOND;
 import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
+import static java.util.Collections.nCopies;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.routing.VirtualPool.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +112,25 @@ class BatchRoutingTest {
                     .extracting(request -> request.getStatus() + " " + request.replyCount)
                     .containsOnly("OK 1");
         }
+    }
+
+    @Test
+    void requestsOfDifferentKeysNeverShareABatch() {
+        addModel(Priority.BULK, 16, 1, 1, 1);
+        List<Request> requests = new ArrayList<>();
+        for (int index = 0; index < 13; index++) {
+            pool.nextCallerName = "key-" + index % 3;
+            requests.add(pool.sendRequest(0, "model"));
+        }
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(requests.stream()
+                        .collect(groupingBy(
+                                request -> request.lastStartNanos,
+                                TreeMap::new,
+                                mapping(request -> request.callerName, toList())))
+                        .values())
+                .containsExactly(List.of("key-0"), nCopies(4, "key-1"), nCopies(4, "key-2"), nCopies(4, "key-0"));
     }
 
     @Test

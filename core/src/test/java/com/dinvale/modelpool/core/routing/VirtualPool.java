@@ -59,6 +59,7 @@ final class VirtualPool {
     LongSupplier oneWayNanos = () -> 150_000;
     PolicySnapshot policy = PolicySnapshot.NONE;
     ReplicaCrash.Cause crashCause = ReplicaCrash.Cause.EXIT;
+    String nextCallerName = "";
     long crashDelayNanos = MILLISECOND;
 
     VirtualPool(int gatewayCount, boolean hedging, long seed) {
@@ -152,6 +153,7 @@ final class VirtualPool {
         Failure failure;
 
         String digest = "";
+        final String callerName = nextCallerName;
         long latencyNanos = Long.MAX_VALUE;
         int replyCount;
         int executionCount;
@@ -197,6 +199,11 @@ final class VirtualPool {
         @Override
         public String getModelName() {
             return model;
+        }
+
+        @Override
+        public String getCallerName() {
+            return callerName;
         }
 
         @Override

@@ -228,12 +228,7 @@ final class HomeSubsetStrategy implements DispatchStrategy {
                 slot.detach();
                 slot.refusalRate += THRESHOLDS.refusalWeight() * ((report.refusedBusy() ? 1 : 0) - slot.refusalRate);
             }
-            // With batches, a busy slot always has attempts of this gateway, so the errors of its estimates would add
-            // up.
-            if (used
-                    && (!slot.isOwn()
-                            || report.refusedBusy()
-                            || (report.backlog() >= 0 && model.getPolicy().getMaxBatchSize() > 1))) {
+            if (used && (!slot.isOwn() || report.refusedBusy())) {
                 insertSlot(slot, freeNanos, nowNanos);
             } else if (used || (report.freeInNanos() > 0 && slot.freeNanos - freeNanos < 0)) {
                 // None of the replica's slots is free sooner.
