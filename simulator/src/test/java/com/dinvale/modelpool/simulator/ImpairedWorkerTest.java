@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.simulator.Environment.MILLISECOND;
 import static com.dinvale.modelpool.simulator.Environment.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
 import com.dinvale.modelpool.core.placement.Planner;
@@ -134,6 +135,32 @@ class ImpairedWorkerTest {
         world.time.advanceBy(10 * SECOND);
         // One of six models that loses 1% of its results makes 0.17% of all.
         assertThat(measureResultShare(20 * SECOND)).isGreaterThan(0.9984);
+    }
+
+    @Test
+    void elasticReplicaForWhichNoOtherWorkerHasRoomStaysThroughAnImpairment() {
+        startPool(3, 1);
+        String model = MODELS.getFirst();
+        operator.changeModel("raise", model, policy -> policy.setQuotaRate(1000).setQuotaBurst(250));
+        world.time.scheduleRepeating(
+                2 * MILLISECOND, () -> world.selectRandom(world.gateways).sendRequest(model));
+        world.time.advanceBy(4 * SECOND);
+        assertThat(listHolders(model, ReplicaState.READY)).hasSize(9);
+
+        WorkerNode gray = world.workers.stream()
+                .filter(worker -> describeWorker(worker).replicas().stream()
+                        .noneMatch(replica -> replica.getReplicaClass() == ReplicaClass.PINNED))
+                .findFirst()
+                .orElseThrow();
+        repeatFault(() -> gray.setPaused(true), () -> gray.setPaused(false), 400 * MILLISECOND, 200 * MILLISECOND);
+        world.time.advanceBy(10 * SECOND);
+        assertThat(listImpairments()).containsExactly(gray.id);
+        faultEnded = true;
+        for (int second = 0; second < 12; second++) {
+            assertThat(listHolders(model, ReplicaState.READY)).hasSize(9);
+            world.time.advanceBy(SECOND);
+        }
+        assertThat(describeWorker(gray).impaired()).isFalse();
     }
 
     @Test

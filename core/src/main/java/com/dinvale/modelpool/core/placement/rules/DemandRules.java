@@ -323,7 +323,16 @@ public final class DemandRules {
                             || replica.isOutdated()
                             || (replica.getWorker().isCordoned() && lacksCapacity)
                             || state.getOccupancy(replica.getWorker()).getSharedSlots() <= 0);
-            if ((unneeded || replaced) && replica.getWorker().isAssignable()) {
+            // An impaired worker's replica still adds capacity, so it stays while no other worker has room.
+            if (replica.isRetiring()
+                    && replica.isReady()
+                    && !replica.isOutdated()
+                    && !state.isMisplaced(replica)
+                    && model.getSlots().isBelowTarget()) {
+                if (!replica.getWorker().isImpaired()) {
+                    actions.add(new Action.Retire(replica, false));
+                }
+            } else if ((unneeded || replaced) && replica.getWorker().isAssignable()) {
                 String message = replica.isOutdated()
                         ? "its version is outdated or has failed"
                         : "its worker has no slot for it or is being emptied";

@@ -189,11 +189,14 @@ public final class ClusterState {
                 .findReplica(other -> other != replica && other.getModel() == replica.getModel() && other.isPinned());
     }
 
-    /** Returns whether the replica must move: it retires or cannot be reloaded, or its worker is impaired, is draining, is not selected or has no slot for it. */
+    /** Returns whether the replica must move: it retires, its worker is impaired, or it is misplaced. */
     public boolean mustMigrate(Replica replica) {
-        return replica.isRetiring()
-                || replica.isReloadBlocked()
-                || replica.getWorker().isImpaired()
+        return replica.isRetiring() || replica.getWorker().isImpaired() || isMisplaced(replica);
+    }
+
+    /** Returns whether the replica's worker cannot reload it, is draining, is not selected or has no slot for it. */
+    public boolean isMisplaced(Replica replica) {
+        return replica.isReloadBlocked()
                 || replica.getWorker().isDraining()
                 || !replica.getWorker().isSelectedBy(replica.getModel())
                 || (replica.getExclusiveSlots() == 0
