@@ -52,6 +52,21 @@ about 14 for a call of 200 ms. It is now pinged only once a reply was to be expe
 usual latency, or when one is later than usual. Without that last condition, a reply to another call restarted the wait, which
 could delay a hedge by a whole service time.
 
+## Returning to a gateway
+
+An avoided gateway got its full share again after the pause, which cost every call in flight if it was still slow. So the pause doubled,
+up to 16 s for a busy caller and 120 s for a quiet one, and a zone's calls stayed away for that long after its only gateway had recovered.
+
+Now the pause ends in a trial of one call at a time. About 13 fast calls clear the gateway, and one very slow call begins the next pause,
+which stays at 2 s. Only a relapse after a passed trial doubles it. A constant trickle of calls was rejected on paper: at under 1% of 100
+calls/s, it needs 20 s for the same evidence.
+
+The first version never lengthened the pause after a failed trial. At 30 calls/s and 40 gateways, the slow one then got 0.54% of the calls,
+above the test's 0.5%. The pause now grows until it covers 50 of the gateway's calls, as before.
+
+In virtual time, a gateway that was slow for a minute has its share again within 4 s; the test allowed 16 s before. On real processes, the
+kill and restart of a zone's only gateway made about 6 s of that zone's bytes cross, and 11 s before (one run each, at 50 calls/s).
+
 ## A gateway that answers, but cannot serve
 
 A gateway that is cut off from its workers answers pings, so callers passed its failures on: receipts for 0.5 s, other models for

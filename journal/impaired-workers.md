@@ -71,9 +71,33 @@ find it empty of single replicas, and then proves less.
 With 3,600 requests/s offered and 16 busy processes on the same four CPUs, most admitted requests were late for 20 s, and no
 worker was impaired.
 
+### Every kind of fault on every kind of node
+
+The same pool, with 100 critical requests/s, got eight kinds of fault on one worker, one gateway, the leader and a zone: lost large packets,
+20% loss, a cut of either direction, a cut from one role, flapping, throttling, and a link of 100 or 200 kbit/s. A fault on a zone took the
+one with the most single replicas. The first 24 ran on 9a557c62, and the other 8 and three repetitions on 7051e09d, one run each, on four CPUs that
+other runs kept 55 to 100% busy.
+
+From 10 s to 22 s after its start, each fault saw about 2,150 requests. 33 runs missed none. Two missed one request each: large packets lost at
+a gateway (none in its repetition), and the slow link to a zone. That is 2% of one small model's 40 to 50 requests in the window, so these
+runs are too short to show 99% for each model. In the first 10 s, faults on a zone cost up to 45 requests. The first fault of each pool cost 26 to 248,
+but began 6 s after the load, on nodes that had not warmed up.
+
+## A new leader
+
+It saw the impaired workers as empty and healthy, and moved pinned replicas back to even out the zones. The leader's list of probes now marks
+the impaired workers, and gateways repeat that mark in their reports for 15 s, so the successor adopts the verdicts as the workers connect.
+Storing them in the log would have needed a commit for each verdict, for advice that is valid for seconds. The probation starts again.
+
+## Replicas without a successor
+
+An impaired worker's elastic replica was evicted even if no other worker had room. In a simulation of `month-end-zones` with 40 workers, a zone
+that stalled for a quarter of the time went from 14 invoice replicas to 6. With another zone then cut off, invoices had 59% of their bound
+10 s later. The replica now stays while its model lacks slots, and needs no load when its worker returns: 99.5% with the same seed.
+
 ## What is left
 
-- A new leader does not inherit the verdicts, and needs the same 2 s again once the worker causes an ejection.
 - A worker that answers in time but computes slowly is only [avoided by routing](slow-replicas.md). It cannot be told from one
-  that is overloaded, where a move would add load.
+  that is overloaded, where a move would add load. Its models still get their results: in the simulator, with one or three replicas and a worker
+  10 or 50 times slower, none was missed from 10 s on. Its part of a reserve stays slow, though.
 - A failing replica that gets no traffic is not noticed, and one without a working sibling is taken for a failing model.

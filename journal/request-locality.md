@@ -45,12 +45,37 @@ On real processes, the nine workers of the first paragraph had 2% of 885 request
 model on six workers of 8 slots, each with a replica on every worker and about 60% of the slots busy, 2.4% of the bytes from
 gateways to workers crossed. Tiny pools have little locality: `month-end-zones` at scale 0.03, with a shortened timeline on 4
 saturated CPUs, had 51%, and `ledger-scale` on three workers 67%. There a zone has one or two receipt slots, some models
-have no replica in it, and the invoices exceed the capacity; which of these weighs most was not measured.
+have no replica in it, and the invoices exceed the capacity.
+
+## Small pools
+
+`ZoneExperiment` runs `month-end-zones` in the simulator, and separated those causes. The table has the part of the bytes from
+gateways to workers that crossed, before the surge and in it. Each row includes the second one's change.
+
+| Design | 12 workers | 40 workers |
+|---|---|---|
+| Before (seed 1) | 27%, 35% | 8.2%, 8.1% |
+| **Elastic replicas follow each zone's demand** (seeds 1 and 2; seed 1) | 21 to 24%, 33% | 6.7%, 4.4% |
+| A bulk request leaves only when the local queues are full | 21 to 24%, 31 to 32% | Not run |
+| A critical request takes any local shared slot before a remote exclusive one | 6 to 7%, 19 to 25% | Not run |
+| **It takes only an idle one** (seeds 1 and 2; 1 to 3) | 6%, 16 to 27% | 0.1%, 3 to 6% |
+
+I had expected placement to matter most. It ends the crossing of a model that has no replica in a zone, but most bytes were
+receipts: 0.9 busy slots' worth of them find one exclusive slot busy 47% of the time, and two 17% (Erlang B). Preempting for
+locality gained nothing over idle slots, and under uneven load it would take shared slots while the other zones' reserve idles.
+The gateway judges a slot idle by its own attempts on that worker. Where other gateways share the worker it may preempt after
+all, which is harmless, and spares a new dispatch mode. The change for bulk requests gained nothing, and was dropped.
+
+On real processes, with 12 workers at the usual load on four shared CPUs, the share fell from 20.9% to 7.0% (one run each). In the
+surge such a pool is 90% full, with six shared slots in a zone, and still misses the goal.
+
+A zone gets replicas of its own once its requests of the last minute fill `minSlots`, the existing limit below which a replica is
+not worth a load. The alternative was to load when the crossed bytes exceed the artifact's size. That is right in money, but never
+loads for inputs of 2 KB, and the goal is a share. The first version kept a zone's replica by its share of the last 2 s. At one
+request a second that is often zero, so two models in a full pool displaced each other; retention now also uses the minute's share.
 
 ## Callers
 
 A strict preference would blind `SlownessDetector`, which finds a gateway slow only by comparison: with one gateway in a
-zone there would be no reference. So one call in 48 goes to another zone, and all gateways get their turn while the evidence
-against a local one exceeds what one sample can give. The second rule also refreshes a stale reference before it convicts a
-healthy gateway. It has a cost: on a host whose CPUs were saturated, so that all latencies were erratic, 20% of the
-proxies' bytes crossed.
+zone there would be no reference. So one call in 48 goes to another zone. At first, all gateways also got their turn while there was
+evidence against a local one. That [sent half of the bytes across zones](bugs/stale-latency-reference.md) in `month-end-zones`.
