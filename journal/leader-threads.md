@@ -11,7 +11,7 @@ Each round scanned all workers three times and all active models four times, and
 |---|---|
 | Move the planner to a new thread | Not built. The sessions, the fence, the admin routes and the planner share their state without locks |
 | **Move the links to a new thread, `LinkThread`** | Chosen. Nothing else changes its thread |
-| Several link threads | Not built. One is under 40% busy |
+| Several link threads | Not built. One is half busy |
 
 A heartbeat is queued without waking the event loop, and a round's timer runs behind the queue, so a round has seen every heartbeat that was read.
 If the link thread itself stalls, the clock of the workers' silence stands still. The queue is limited to 16 MiB, after which the link thread blocks.
@@ -37,9 +37,25 @@ because their greedy allocation depends on all earlier models. A new leader's fi
 
 ## Measurements
 
-`benchmarks/scale/measure_leader.py`. The pool prefetches throughout, at 500 to 900 copies a second.
+`benchmarks/scale/measure_leader.py`. The pool prefetches throughout, because it needs about 130,000 copies.
 
-BENCH_TABLE
+One pair on 32 idle cores. The earlier commit had the flawed gateways that are described below, which may overstate its surge.
+
+| | 45486b7c | 07146377 | Goal |
+|---|---|---|---|
+| Event loop busy: steady; in the surge; afterwards | 70%; 77%; 70% | **36%; 39%; 31%** | 30% |
+| Link thread busy | | 50% | |
+| Half and nine tenths of a surge's 3,600 loads have reached their workers | 0.67; 1.02 s | 0.37; 0.48 s | 0.5 s |
+| All workers connected after the leader's kill | 4.8 s | 1.8 s | 4 s |
+| Entries of assignments in the 20 s after it | 2,886 | **3,691** | |
+| A quota change on every worker | 1.6 s | 1.3 s | |
+| Fetches per second | 1,456 | **597** | |
+
+The event loop misses its goal. On three CPUs its profile had 30% in prefetches and standby replicas, 30% in messages, and 22% in the rules of the models that are due.
+A pool that has finished prefetching was not measured.
+
+The lower rate of fetches is not fully explained. One cause was found and fixed afterwards, without another run: a pass whose copies all waited for the budget counted as having
+found nothing, and was followed by the long pause. The count also includes the fetches of standby loads, whose passes are now spaced.
 
 All processes on three CPUs of a busy machine, with a flight recording, one run each. The synthetic nodes compete with the leader there, so only the CPU times mean much.
 
@@ -48,6 +64,9 @@ All processes on three CPUs of a busy machine, with a flight recording, one run 
 | Before | 71%; 76% | | 3,676 after 20 s |
 | The link thread and standby links | 45%; 46% | 39% | All after 11.1 s |
 | Also the rounds, without the spacing of large models | 35%; 41% | 37% | All after 11.1 s |
+| All changes, with 15,000 further models of which 2,000 get a request a second | 35%; 39% | 35% | Not run |
+
+In that last run, which had no recording, the surge got 2,798 loads, nine tenths of them within 1.15 s.
 
 `benchmarks/placement/run.sh rounds 1 60 2 50000`, 400 workers and 50,000 further models of which 500 have traffic, one run each. Median and p99 of a round in ms:
 

@@ -23,15 +23,15 @@ final class PassTimer {
         return !ended || nowNanos - beginNanos >= Math.max(minPauseNanos, factor * durationNanos);
     }
 
-    /** Records the part of a pass that ran in one round. {@code acted} says that it has planned an action. */
-    void recordPart(long partBeginNanos, long partEndNanos, boolean acted, boolean last) {
+    /** Records the part of a pass that ran in one round. {@code foundWork} says that it has planned an action, or left one for the next pass. */
+    void recordPart(long partBeginNanos, long partEndNanos, boolean foundWork, boolean last) {
         if (ended) {
             durationNanos = 0;
             changed = false;
         }
         beginNanos = partBeginNanos;
         durationNanos += partEndNanos - partBeginNanos;
-        changed |= acted;
+        changed |= foundWork;
         ended = last;
     }
 

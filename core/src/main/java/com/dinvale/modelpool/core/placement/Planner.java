@@ -272,7 +272,9 @@ public final class Planner {
         List<Action> actions = prefetchPass.planNextGoals();
         writer.applyActions(actions);
         PrefetchPlan finished = prefetchPass.findPlan();
-        prefetchTimer.recordPart(beginNanos, state.getNanos(), !actions.isEmpty(), finished != null);
+        // Pending copies without an action wait only for the budget.
+        boolean pending = finished != null && finished.pendingCopies() > 0;
+        prefetchTimer.recordPart(beginNanos, state.getNanos(), pending || !actions.isEmpty(), finished != null);
         if (finished != null) {
             prefetchPlan = finished;
             prefetchPass = null;
