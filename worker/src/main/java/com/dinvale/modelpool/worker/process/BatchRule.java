@@ -10,7 +10,7 @@ import io.netty.buffer.ByteBuf;
  */
 final class BatchRule {
     /** Such a sequence is expected to take at most this long, by which it may delay its first result. */
-    private static final long MAX_SEQUENCE_NANOS = 1_000_000;
+    private static final long MAX_SEQUENCE_NANOS = 2_000_000;
 
     /** A longer sequence would gain nothing. */
     private static final int MAX_SEQUENCE_LENGTH = 16;

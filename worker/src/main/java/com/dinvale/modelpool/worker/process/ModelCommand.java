@@ -34,6 +34,7 @@ public final class ModelCommand {
             "-XX:ArchiveRelocationMode=0",
             "-XX:GuaranteedSafepointInterval=0",
             "-XX:AsyncDeflationInterval=0",
+            "-XX:ServiceThreadCleanupInterval=0",
             "-XX:+DisableAttachMechanism",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-CreateCoredumpOnCrash",

@@ -17,6 +17,9 @@ final class ProcessThrottle {
     private BitSet helperSlots = new BitSet();
     private boolean stopped;
 
+    /** Whether the last pass over the threads has left each on its own slots, so that a start or an end moves no other. */
+    private boolean independent;
+
     /** {@code helperThreadIds} compute for any request, so they run on all slots that the process holds. */
     ProcessThrottle(Process process, CpuIsolation isolation, List<Integer> helperThreadIds) {
         this.helperThreadIds = helperThreadIds;
@@ -28,15 +31,25 @@ final class ProcessThrottle {
         return stopped;
     }
 
+    /** Applies the start or the end of a batch on {@code thread}, unless that needs {@link #applyStates}. */
+    boolean tryApplyState(RequestThread thread) {
+        if (independent && isolation.bindsSlots()) {
+            bindThread(thread, thread.slotIndexes);
+        }
+        return independent;
+    }
+
     /** Detached threads run on {@code idleSlots}, and count as suspended if there is none. */
     void applyStates(List<RequestThread> threads, Suspension suspension, BitSet idleSlots) {
         BitSet heldSlots = new BitSet();
         boolean suspended = false;
+        independent = helperThreadIds.isEmpty();
         for (int index = 0; index < threads.size(); index++) {
             RequestThread thread = threads.get(index);
             boolean detached = thread.state == RequestThread.State.DETACHED;
             suspended |= (thread.state == RequestThread.State.SUSPENDED || (detached && idleSlots.isEmpty()))
                     && suspension != Suspension.TIMER;
+            independent &= !detached && !suspended;
             if (thread.state == RequestThread.State.RUNNING) {
                 heldSlots.or(thread.slotIndexes);
             }

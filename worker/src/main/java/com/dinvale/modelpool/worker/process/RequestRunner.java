@@ -187,7 +187,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         lastCpuWaitNanos = time.cpuWaitNanos();
         request.completion.complete(request.outcomes.takeOutcomes(), time);
         // After the completion, which often passes the slot to a suspended request of this process.
-        applyStates();
+        applyState(request.thread);
     }
 
     private RequestOutcome<ByteBuf> createOutcome(byte kind, ByteBuf body) {
@@ -238,6 +238,12 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         threads.forEach(thread -> thread.boundSlots = new BitSet());
         throttle.forgetHelperSlots();
         applyStates();
+    }
+
+    private void applyState(RequestThread thread) {
+        if (!throttle.tryApplyState(thread)) {
+            applyStates();
+        }
     }
 
     private void applyStates() {
@@ -462,7 +468,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             recordRunning(true);
             thread.state = State.RUNNING;
             thread.slotIndexes = slotIndexes;
-            applyStates();
+            applyState(thread);
         }
 
         @Override

@@ -16,10 +16,10 @@ class BatchRuleTest {
     }
 
     @Test
-    void sequenceTakesAtMostAMillisecondAndOneSlowBatchEndsIt() {
+    void sequenceTakesAtMostTwoMillisecondsAndOneSlowBatchEndsIt() {
         assertThat(rule.getMaxBatchSize()).isOne();
         recordBatches(400_000, 2);
-        assertThat(rule.getMaxBatchSize()).isEqualTo(5);
+        assertThat(rule.getMaxBatchSize()).isEqualTo(10);
         recordBatches(0, 1);
         assertThat(rule.getMaxBatchSize()).isEqualTo(16);
 
