@@ -57,9 +57,7 @@ the waits of the worker's own loop. So the model process measures the other two 
 batches of 1 to 4 requests on 1 to 3 slots, and checks that every dispatch has one reply and that no slot has two occupants.
 `ModelProcessTest` runs a real process beside a spinning thread.
 
-## What remains
+## What followed
 
-[Batching](batching.md) and [threads](threads.md) have been built on this interface since.
-
-- The waits of a program's own threads count as blocked time, because only its supervisor's thread is measured.
-- `RequestMeter` adds six system calls to a request of a model that computes. Their cost is not measured.
+[Batching](batching.md) and [threads](threads.md) have been built on this interface since. [The cost of a request](request-cost.md)
+has the channel that carries a batch, and the waits of a program's own threads.
