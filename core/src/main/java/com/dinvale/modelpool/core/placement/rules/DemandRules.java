@@ -24,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
@@ -87,9 +86,7 @@ public final class DemandRules {
         WorkerSearch search = new WorkerSearch(state, request, 0);
         boolean covered = search.placeReplicas(shortfall, Integer.MAX_VALUE).isCovered();
         if (!covered && loadLimit > 0) {
-            Set<String> shortMachineIds = listShortMachines(state, model);
-            search = new WorkerSearch(
-                    state, request, loadLimit, worker -> !shortMachineIds.contains(worker.getMachineId()));
+            search = new WorkerSearch(state, request, loadLimit, createCpuFilter(state, model));
             covered = search.placeReplicas(shortfall, Integer.MAX_VALUE).isCovered();
         }
         // A queued model at the head of the queue stays there until a replica can be evicted.
@@ -133,16 +130,18 @@ public final class DemandRules {
     }
 
     /** Where the model's requests already wait for a CPU, a further replica adds no capacity, and its load takes some. */
-    private static Set<String> listShortMachines(ClusterState state, ModelState model) {
-        Map<String, Integer> majorities = new HashMap<>();
-        if (model.getSlots().isCpuLimited(state.getNanos())) {
-            for (Replica replica : state.selectReplicas(model, Replica::isReady)) {
-                majorities.merge(
-                        replica.getWorker().getMachineId(), replica.getWorker().isShortOfCpu() ? 1 : -1, Integer::sum);
-            }
+    private static Predicate<WorkerState> createCpuFilter(ClusterState state, ModelState model) {
+        if (!model.getSlots().isCpuLimited(state.getNanos())) {
+            return _ -> true;
         }
-        majorities.values().removeIf(majority -> majority <= 0);
-        return majorities.keySet();
+        // A worker without requests reports no shortage, so the model's other workers on its machine decide too.
+        Map<String, Integer> majorities = new HashMap<>();
+        for (Replica replica : state.selectReplicas(model, Replica::isReady)) {
+            majorities.merge(
+                    replica.getWorker().getMachineId(), replica.getWorker().isShortOfCpu() ? 1 : -1, Integer::sum);
+        }
+        return worker -> majorities.isEmpty()
+                || (!worker.isShortOfCpu() && majorities.getOrDefault(worker.getMachineId(), 0) <= 0);
     }
 
     /**

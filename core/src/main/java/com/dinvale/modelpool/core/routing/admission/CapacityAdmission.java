@@ -58,6 +58,7 @@ public final class CapacityAdmission {
     private long measuredNanos;
     private long claimedNanos;
     private long congestedNanos;
+    private long cpuLimitedUntilNanos;
 
     /** When the last full queue of a worker, and the requests that then waited at the other gateways, will have started. */
     private long foreignDrainNanos;
@@ -84,6 +85,7 @@ public final class CapacityAdmission {
         measuredNanos = model.gateway.scheduler.getNanos() - THRESHOLDS.recheckNanos();
         claimedNanos = measuredNanos;
         congestedNanos = measuredNanos;
+        cpuLimitedUntilNanos = measuredNanos;
         foreignDrainNanos = measuredNanos;
         lastRefusalNanos = measuredNanos;
     }
@@ -123,7 +125,7 @@ public final class CapacityAdmission {
         boolean tolerated =
                 waitNanos + executionNanos < model.getPolicy().getDeadlineNanos() / THRESHOLDS.toleratedWaitDivisor();
         updateOverload(shallow, tolerated, nowNanos);
-        if ((!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * THRESHOLDS.maxWaitShare()))
+        if ((!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * getMaxWaitShare(nowNanos)))
                 || (overloaded && !shallow && !negligible)) {
             lastRefusalNanos = nowNanos;
             return refuse("has " + replicas.countReplicas(queueDigest)
@@ -132,11 +134,19 @@ public final class CapacityAdmission {
         return null;
     }
 
-    /** The limit of a lower rank may yet fall several times over, so its queue gets less of the slack. */
+    /** A limit for lack of CPU time may yet fall several times over, so a queue behind one gets less of the slack. */
+    private double getMaxWaitShare(long nowNanos) {
+        if (nowNanos - cpuLimitedUntilNanos >= 0) {
+            return THRESHOLDS.maxWaitShare();
+        }
+        return model.isCritical() ? 0.5 : 0.125;
+    }
+
     private @Nullable Failure checkCpuWait(MachineLimiter machine, long slackNanos, long nowNanos) {
         congestedNanos = nowNanos;
+        cpuLimitedUntilNanos = nowNanos + model.getPolicy().getDeadlineNanos();
         return machine.estimateWaitNanos(claim, waitingCount.getAsInt() + 1, nowNanos)
-                        > slackNanos / (model.isCritical() ? 3 : 8)
+                        > (long) ((double) slackNanos * getMaxWaitShare(nowNanos))
                 ? refuse("has " + replicas.countReplicas(queueDigest) + " ready replicas, whose workers lack CPU time")
                 : null;
     }

@@ -22,7 +22,7 @@ public final class MachineLimiter {
     private static final int PRIORITY_COUNT = CpuPressure.PRIORITY_COUNT;
 
     /** By rank: critical, standard and bulk within a reserve, and then the same beyond it. */
-    private static final double[] TARGETS = {0.3, 0.15, 0.12, 0.1, 0.06, CpuPressure.NOTICEABLE};
+    private static final double[] TARGETS = {0.22, 0.15, 0.12, 0.1, 0.06, CpuPressure.NOTICEABLE};
 
     /** The period is the response time, after which a change shows, but at least this. */
     private static final long MIN_PERIOD_NANOS = 150 * MILLISECOND;
