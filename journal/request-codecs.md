@@ -24,6 +24,10 @@ CPU µs per request of the front end, three alternating runs of 9a557c62 and 071
 
 A float of 20 characters now takes about 115 ns to read and 65 to write, so binary tensors remain far cheaper. The cost is 900 more lines.
 
+A large result was made contiguous, and then copied into one buffer for the reply. Both came from fresh pages. Raw outputs are now copied once, from
+the parts in which they arrived into pooled chunks: an echo of 4 MB takes 3.0 to 3.3 ms instead of 6.2 to 6.8, over gRPC and REST alike. Sharing those parts would save
+that copy too, but a slow reader could then hold four times its reservation.
+
 **No gain:** scanning long strings in blocks of 512 bytes without a branch, which I expected the compiler to vectorize (100 to 114 µs against 109 to 116).
 It stays at 2.5 ns per word, probably because the gateway's trap limits turn loop predication off.
 

@@ -29,43 +29,46 @@ MAX_RESULT_DIFFERENCE_BYTES = 6
 
 @dataclass(frozen=True)
 class Load:
-    """One kind of request. With a float_count, the input is an FP32 tensor that the gateway echoes."""
+    """One kind of request. With a float_count, the input is an FP32 tensor. The model "echo" returns its input."""
 
     protocol: str
     element_bytes: int
     in_flight: int
     request_count: int
+    model: str = "label"
     float_count: int = 0
 
     def __str__(self) -> str:
         size = f"{self.float_count}-floats" if self.float_count else f"{self.element_bytes}-bytes"
-        return f"{self.protocol} {size} {self.in_flight}-in-flight"
+        return f"{self.protocol} {size} {self.in_flight}-in-flight {self.model}"
 
 
 SIZES = [(128, 128, 60_000), (2048, 1, 8000), (100_000, 1, 3000), (100_000, 8, 4000), (2_000_000, 2, 200)]
 LOADS = [Load(protocol, *size) for protocol in ("grpc", "binary", "json", "client") for size in SIZES]
-LOADS += [Load("json", 0, 16, 20_000, float_count=64), Load("json", 0, 2, 60, float_count=150_000)]
+LOADS += [Load("json", 0, 16, 20_000, "echo", 64), Load("json", 0, 2, 60, "echo", 150_000)]
+LOADS += [Load(protocol, 4_000_000, 2, 100, "echo") for protocol in ("grpc", "binary")]
 
 
 def create_request(load: Load) -> tuple[str, list[str], bytes]:
     """Return the path, headers and body of one request."""
+    path = f"/v2/models/{load.model}/infer"
     if load.float_count:
         data = [struct.unpack("f", struct.pack("f", random.gauss()))[0] for _ in range(load.float_count)]
         floats = {"name": "input", "datatype": "FP32", "shape": [load.float_count], "data": data}
-        return "/v2/models/echo/infer", [], json.dumps({"inputs": [floats]}).encode()
+        return path, [], json.dumps({"inputs": [floats]}).encode()
     element = os.urandom(load.element_bytes // 2).hex()
     contents = struct.pack("<I", len(element)) + element.encode()
     if load.protocol == "grpc":
         descriptor = encode_field(1, b"input") + encode_field(2, b"BYTES") + encode_field(3, b"\x01")
-        message = encode_field(1, b"label") + encode_field(5, descriptor) + encode_field(7, contents)
+        message = encode_field(1, load.model.encode()) + encode_field(5, descriptor) + encode_field(7, contents)
         headers = ["content-type: application/grpc", "te: trailers", "grpc-timeout: 10S"]
         return "/inference.GRPCInferenceService/ModelInfer", headers, struct.pack(">BI", 0, len(message)) + message
     tensor = {"name": "input", "datatype": "BYTES", "shape": [1]}
     if load.protocol == "json":
-        return "/v2/models/label/infer", [], json.dumps({"inputs": [tensor | {"data": [element]}]}).encode()
+        return path, [], json.dumps({"inputs": [tensor | {"data": [element]}]}).encode()
     tensor_with_size = tensor | {"parameters": {"binary_data_size": len(contents)}}
     head = json.dumps({"inputs": [tensor_with_size], "parameters": {"binary_data_output": True}}).encode()
-    return "/v2/models/label/infer", [f"inference-header-content-length: {len(head)}"], head + contents
+    return path, [f"inference-header-content-length: {len(head)}"], head + contents
 
 
 def read_cpu_seconds(pid: int) -> tuple[float, float]:
@@ -191,7 +194,7 @@ def compare_servers(all_servers: list[Servers], pattern: str, repeat_count: int)
             for servers, runs in zip(selected, zip(*rounds, strict=True), strict=True):
                 cpu_times = " ".join(f"{run[0]:8.1f}" for run in runs)
                 rate = max(run[1] for run in runs)
-                print(f"{role:8}{load!s:38}{servers.name:15}{cpu_times} us CPU, up to {rate:.0f}/s", flush=True)
+                print(f"{role:8}{load!s:44}{servers.name:15}{cpu_times} us CPU, up to {rate:.0f}/s", flush=True)
 
 
 def main() -> None:

@@ -330,7 +330,7 @@ public final class GrpcCodec extends RequestCodec {
     }
 
     @Override
-    void writeOutputs(String digest, List<Tensor> outputs, List<Parameter> parameters, ByteBuf target) {
+    void writeOutputs(String digest, List<OutputTensor> outputs, List<Parameter> parameters, ByteBuf target) {
         ProtoWriter writer = new ProtoWriter(target);
         writer.writeText(ModelInferResponse.MODEL_NAME_FIELD_NUMBER, modelName);
         writer.writeText(ModelInferResponse.MODEL_VERSION_FIELD_NUMBER, digest);
@@ -342,29 +342,29 @@ public final class GrpcCodec extends RequestCodec {
         writeParameter(writer, RequestTrace.QUEUE_MICROS, trace.queueMicros());
         writeParameter(writer, RequestTrace.MODEL_MICROS, trace.modelMicros());
         writeValues(writer, ModelInferResponse.PARAMETERS_FIELD_NUMBER, parameters, Scope.MESSAGE, "");
-        boolean typed = !raw && outputs.stream().allMatch(output -> getContentsField(output.getDataType()) != 0);
+        boolean typed = !raw && outputs.stream().allMatch(output -> getContentsField(output.dataType()) != 0);
         for (int index = 0; index < outputs.size(); index++) {
-            Tensor output = outputs.get(index);
+            OutputTensor output = outputs.get(index);
             int outputIndex = writer.startField(ModelInferResponse.OUTPUTS_FIELD_NUMBER);
-            writer.writeText(InferOutputTensor.NAME_FIELD_NUMBER, output.getName());
+            writer.writeText(InferOutputTensor.NAME_FIELD_NUMBER, output.name());
             writer.writeAsciiField(
-                    InferOutputTensor.DATATYPE_FIELD_NUMBER,
-                    output.getDataType().name());
-            for (long dimension : output.getShape()) {
+                    InferOutputTensor.DATATYPE_FIELD_NUMBER, output.dataType().name());
+            for (long dimension : output.shape()) {
                 writer.writeVarintField(InferOutputTensor.SHAPE_FIELD_NUMBER, dimension);
             }
-            writeValues(writer, InferOutputTensor.PARAMETERS_FIELD_NUMBER, parameters, Scope.OUTPUT, output.getName());
+            writeValues(writer, InferOutputTensor.PARAMETERS_FIELD_NUMBER, parameters, Scope.OUTPUT, output.name());
             if (typed) {
                 int contentsIndex = writer.startField(InferOutputTensor.CONTENTS_FIELD_NUMBER);
-                writeContents(writer, output.getDataType(), output.getData());
+                writeContents(writer, output.dataType(), output.getData());
                 writer.endField(contentsIndex);
             }
             writer.endField(outputIndex);
         }
         for (int index = 0; !typed && index < outputs.size(); index++) {
-            writer.writeBytesField(
+            writer.writeFieldHeader(
                     ModelInferResponse.RAW_OUTPUT_CONTENTS_FIELD_NUMBER,
-                    outputs.get(index).getData());
+                    outputs.get(index).byteCount());
+            outputs.get(index).writeContents(writer);
         }
         writer.flush();
     }

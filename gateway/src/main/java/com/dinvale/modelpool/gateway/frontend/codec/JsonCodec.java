@@ -74,6 +74,7 @@ public final class JsonCodec extends RequestCodec {
     /** The parameter {@code binary_data} of the requested output that is being read. */
     private @Nullable Boolean outputBinaryFlag;
 
+    private boolean hasUnflaggedOutput;
     private boolean binaryByDefault;
     private int resultJsonBytes = WHOLE_BODY;
 
@@ -371,6 +372,7 @@ public final class JsonCodec extends RequestCodec {
         int index = addRequestedOutput(name);
         addParameters(Scope.OUTPUT, name, parameters);
         countTensorHead(name, 0);
+        hasUnflaggedOutput |= outputBinaryFlag == null;
         if (outputBinaryFlag != null) {
             flaggedOutputs.set(index);
             binaryOutputs.set(index, outputBinaryFlag);
@@ -455,7 +457,8 @@ public final class JsonCodec extends RequestCodec {
 
     @Override
     public boolean convertsOutputs() {
-        return flaggedOutputs.isEmpty() ? !binaryByDefault : !flaggedOutputs.equals(binaryOutputs);
+        return !flaggedOutputs.equals(binaryOutputs)
+                || (!binaryByDefault && (flaggedOutputs.isEmpty() || hasUnflaggedOutput));
     }
 
     private boolean isBinary(int outputIndex) {
@@ -463,7 +466,7 @@ public final class JsonCodec extends RequestCodec {
     }
 
     @Override
-    void writeOutputs(String digest, List<Tensor> outputs, List<Parameter> parameters, ByteBuf target) {
+    void writeOutputs(String digest, List<OutputTensor> outputs, List<Parameter> parameters, ByteBuf target) {
         int startIndex = target.writerIndex();
         JsonWriter json = new JsonWriter(target);
         json.writeAscii("{\"model_name\":");
@@ -499,29 +502,29 @@ public final class JsonCodec extends RequestCodec {
         for (int index = 0; index < outputs.size(); index++) {
             if (isBinary(index)) {
                 resultJsonBytes = jsonBytes;
-                json.writeBytes(outputs.get(index).getData());
+                outputs.get(index).writeContents(json);
             }
         }
         json.flush();
     }
 
     /** Writes the rest of an output's object, from the value of its name on. */
-    private static void writeOutput(JsonWriter json, Tensor output, boolean binary, List<Parameter> parameters) {
-        json.writeString(output.getName());
+    private static void writeOutput(JsonWriter json, OutputTensor output, boolean binary, List<Parameter> parameters) {
+        json.writeString(output.name());
         json.writeAscii(",\"datatype\":\"");
-        json.writeAscii(output.getDataType().name());
+        json.writeAscii(output.dataType().name());
         json.writeAscii("\",\"shape\":[");
-        long[] shape = output.getShape();
+        long[] shape = output.shape();
         for (int index = 0; index < shape.length; index++) {
             json.writeAscii(index == 0 ? "" : ",");
             json.writeInteger(shape[index]);
         }
         json.writeByte(']');
         Map<String, Object> values =
-                parameters.isEmpty() ? Map.of() : Parameter.selectValues(parameters, Scope.OUTPUT, output.getName());
+                parameters.isEmpty() ? Map.of() : Parameter.selectValues(parameters, Scope.OUTPUT, output.name());
         if (binary) {
             json.writeAscii(",\"parameters\":{\"binary_data_size\":");
-            json.writeInteger(output.getByteCount());
+            json.writeInteger(output.byteCount());
             JsonParameters.writeValues(json, ",", values);
             json.writeAscii("}}");
             return;

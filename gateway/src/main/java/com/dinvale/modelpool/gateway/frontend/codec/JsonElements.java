@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.tensor.DataType;
-import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.transport.json.JsonNumber;
 import com.dinvale.modelpool.transport.json.JsonReader;
 import com.dinvale.modelpool.transport.json.JsonReader.Kind;
@@ -158,12 +157,12 @@ final class JsonElements implements JsonReader.TextConsumer {
         return value;
     }
 
-    static void writeArray(JsonWriter json, Tensor tensor) {
-        DataType dataType = tensor.getDataType();
+    static void writeArray(JsonWriter json, OutputTensor tensor) {
+        DataType dataType = tensor.dataType();
         json.writeByte('[');
         for (ByteBuffer data = tensor.getData(); data.hasRemaining(); ) {
             switch (dataType) {
-                case BYTES -> writeText(json, tensor.getName(), Elements.readBytes(data));
+                case BYTES -> writeText(json, tensor.name(), Elements.readBytes(data));
                 case BOOL -> json.writeAscii(data.get() != 0 ? "true" : "false");
                 case FP16, BF16, FP32 -> json.writeFloat(Elements.readFloat(dataType, data));
                 case FP64 -> json.writeDouble(data.getDouble());

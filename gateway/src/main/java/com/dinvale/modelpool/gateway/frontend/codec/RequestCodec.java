@@ -55,7 +55,11 @@ public abstract class RequestCodec {
             RequestTrace.MODEL_MICROS);
 
     private static final byte[] ALL_OUTPUTS = {};
-    private static final int MAX_CONTIGUOUS_REPLY_BYTES = 2 << 20;
+    /** Exceeds the names and parameters that may follow the tensors of a batch. */
+    private static final int MAX_RECORD_BYTES = 4 << 20;
+
+    /** The allocator pools buffers of this size, and takes much larger ones from fresh pages. */
+    private static final int REPLY_CHUNK_BYTES = 256 << 10;
 
     /** Longer names of requested outputs wait in direct memory. */
     private static final int MAX_HEAP_NAME_BYTES = 256;
@@ -216,19 +220,17 @@ public abstract class RequestCodec {
      */
     public final ByteBuf encodeReply(String digest, ByteBuf batch, int prefixBytes, ByteBufAllocator allocator) {
         int batchBytes = batch.readableBytes();
-        ByteBuf contiguous = batch.nioBufferCount() == 1
-                ? batch.retain()
-                : allocator.directBuffer(batchBytes).writeBytes(batch);
+        // Raw contents are copied from the parts in which they arrived; only a conversion needs them contiguous.
+        ByteBuf source = batch.nioBufferCount() == 1 || !convertsOutputs()
+                ? batch.retainedSlice()
+                : allocator.directBuffer(batchBytes).writeBytes(batch, batch.readerIndex(), batchBytes);
         ByteBuf reply = Unpooled.EMPTY_BUFFER;
         try {
-            TensorBatch outputs = decodeOutputs(contiguous);
+            List<OutputTensor> outputs = new ArrayList<>(1);
+            List<Parameter> modelParameters = readOutputs(source, outputs);
             reply = createReplyBuffer(
                     allocator, Math.min(prefixBytes + batchBytes + ENVELOPE_BYTES, Limits.MAX_REPLY_BYTES));
-            encodeResult(
-                    digest,
-                    outputs.tensors(),
-                    ParameterRecords.decodeParameters(outputs.parameterRecords()),
-                    reply.writerIndex(prefixBytes));
+            writeResult(digest, outputs, modelParameters, reply.writerIndex(prefixBytes));
             return reply.retain();
         } catch (IndexOutOfBoundsException e) {
             throw new TooLargeException(
@@ -236,35 +238,56 @@ public abstract class RequestCodec {
                             + " bytes; request raw or binary outputs",
                     e);
         } finally {
-            contiguous.release();
+            source.release();
             reply.release();
         }
     }
 
     /** A large reply grows by adding chunks, because each copy would double the memory that no budget counts yet. */
     private static ByteBuf createReplyBuffer(ByteBufAllocator allocator, int initialBytes) {
-        if (initialBytes <= MAX_CONTIGUOUS_REPLY_BYTES) {
+        if (initialBytes <= REPLY_CHUNK_BYTES) {
             return allocator.directBuffer(initialBytes, Limits.MAX_REPLY_BYTES);
         }
         return new CompositeByteBuf(allocator, /* direct= */ true, Integer.MAX_VALUE) {
             @Override
             public CompositeByteBuf capacity(int byteCount) {
-                return super.capacity(Objects.checkIndex(byteCount, Limits.MAX_REPLY_BYTES + 1));
+                Objects.checkIndex(byteCount, Limits.MAX_REPLY_BYTES + 1);
+                while (byteCount - capacity() > REPLY_CHUNK_BYTES) {
+                    super.capacity(capacity() + REPLY_CHUNK_BYTES);
+                }
+                return super.capacity(byteCount);
             }
         }.capacity(initialBytes);
     }
 
-    private static TensorBatch decodeOutputs(ByteBuf batch) {
+    /** Adds the tensors of {@code batch} to {@code outputs}, and returns its parameters. */
+    private static List<Parameter> readOutputs(ByteBuf batch, List<OutputTensor> outputs) {
+        ByteBuffer records;
         try {
-            return TensorBatch.decodeBatch(batch.nioBuffer());
-        } catch (InvalidInputException e) {
+            for (int count = batch.readIntLE(); count > 0; count--) {
+                outputs.add(OutputTensor.readTensor(batch));
+            }
+            if (!batch.isReadable()) {
+                return List.of();
+            }
+            // What follows the tensors is decoded as a batch without any.
+            byte[] rest = new byte[Integer.BYTES + Objects.checkIndex(batch.readableBytes(), MAX_RECORD_BYTES)];
+            batch.readBytes(rest, Integer.BYTES, batch.readableBytes());
+            records = TensorBatch.decodeBatch(ByteBuffer.wrap(rest)).parameterRecords();
+        } catch (InvalidInputException | IllegalArgumentException | IndexOutOfBoundsException e) {
             throw new IllegalStateException("the model's outputs are malformed: " + e.getMessage(), e);
         }
+        return ParameterRecords.decodeParameters(records);
     }
 
     /** Appends the body of the response, with the requested ones of {@code outputs}, to {@code target}. */
     public final void encodeResult(
             String digest, List<Tensor> outputs, List<Parameter> modelParameters, ByteBuf target) {
+        writeResult(digest, outputs.stream().map(OutputTensor::wrapTensor).toList(), modelParameters, target);
+    }
+
+    private void writeResult(
+            String digest, List<OutputTensor> outputs, List<Parameter> modelParameters, ByteBuf target) {
         List<Parameter> resultParameters = modelParameters.isEmpty()
                 ? modelParameters
                 : modelParameters.stream().filter(RequestCodec::isForCaller).toList();
@@ -272,14 +295,14 @@ public abstract class RequestCodec {
             writeOutputs(digest, outputs, resultParameters, target);
             return;
         }
-        Map<String, Tensor> outputsByName = new LinkedHashMap<>();
-        for (Tensor output : outputs) {
-            outputsByName.putIfAbsent(output.getName(), output);
+        Map<String, OutputTensor> outputsByName = new LinkedHashMap<>();
+        for (OutputTensor output : outputs) {
+            outputsByName.putIfAbsent(output.name(), output);
         }
-        List<Tensor> selected = new ArrayList<>();
+        List<OutputTensor> selected = new ArrayList<>();
         for (ByteBuf names = outputNames.duplicate(); names.isReadable(); ) {
             String name = names.readString(names.readUnsignedShortLE(), UTF_8);
-            Tensor output = outputsByName.get(name);
+            OutputTensor output = outputsByName.get(name);
             if (output == null) {
                 throw new InvalidInputException(
                         "model '" + modelName + "' has no output '" + name + "'; it has " + outputsByName.keySet());
@@ -301,7 +324,7 @@ public abstract class RequestCodec {
         discardTensorHeads();
     }
 
-    abstract void writeOutputs(String digest, List<Tensor> outputs, List<Parameter> parameters, ByteBuf target);
+    abstract void writeOutputs(String digest, List<OutputTensor> outputs, List<Parameter> parameters, ByteBuf target);
 
     /** Returns the index that the output has in the result. */
     final int addRequestedOutput(String name) {

@@ -17,6 +17,7 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -159,6 +160,36 @@ class CodecMemoryTest {
         assertThat(allocatedBytes).hasValueLessThan(reply.readableBytes() + (8L << 20));
         assertThatThrownBy(() -> codec.encodeReply("digest", createBooleanOutputs(14 << 20), 0, allocator))
                 .isInstanceOf(TooLargeException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"parameters":{"binary_data_output":true}}                                          | false
+            {"outputs":[{"name":"other","parameters":{"binary_data":true}},{"name":"output"}]} | true
+            """)
+    void resultInPartsIsNotCopiedToTheHeap(String json, boolean expectsText) {
+        byte[] contents = new byte[12 << 20];
+        Arrays.fill(contents, (byte) 7);
+        List<Tensor> outputs = List.of(
+                new Tensor("output", DataType.UINT8, new long[] {contents.length}, ByteBuffer.wrap(contents)),
+                Tensor.createBytes("other", new byte[] {'a'}));
+        ByteBuffer encoded = ByteBuffer.allocateDirect(TensorBatch.getEncodedSize(outputs));
+        TensorBatch.encodeTensors(outputs, encoded);
+        ByteBuf batch = Unpooled.wrappedBuffer(
+                encoded.slice(0, 7),
+                encoded.slice(7, 5 << 20),
+                encoded.position(7 + (5 << 20)).slice());
+        ByteBuf body = createBody(json);
+        JsonCodec codec = readHead(body);
+        codec.decodeInputs(body, UnpooledByteBufAllocator.DEFAULT).release();
+
+        long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+        ByteBuf reply = codec.encodeReply("digest", batch, 0, UnpooledByteBufAllocator.DEFAULT);
+        assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4 << 20);
+        assertThat(reply.toString(UTF_8)
+                        .contains(expectsText ? "7,".repeat(contents.length - 1) + "7]" : "\7".repeat(contents.length)))
+                .isTrue();
+        reply.release();
     }
 
     private static ByteBuf createBooleanOutputs(int elementCount) {
