@@ -36,14 +36,6 @@ import picocli.CommandLine.Option;
         name = "train",
         description = "Create JVM caches with which workers, models and commands start faster and share memory.")
 public final class TrainCommand implements Callable<Integer> {
-    private static final Duration TIMEOUT = Duration.ofMinutes(2);
-    /** The exiting JVM assembles its cache, which takes minutes on a saturated machine. */
-    private static final Duration CACHE_WRITE_TIMEOUT = Duration.ofMinutes(10);
-
-    private static final int REQUEST_COUNT = 200;
-    private static final String REQUEST = """
-            {"inputs": [{"name": "input", "datatype": "BYTES", "shape": [1], "data": ["training"]}]}""";
-
     @Option(
             names = "--client-only",
             description =
@@ -60,7 +52,7 @@ public final class TrainCommand implements Callable<Integer> {
         if (!clientOnly) {
             createCache(cache, "worker", (installation, directory) -> {
                 ModelTraining.createCache(cache);
-                recordWorkerRun(installation, directory);
+                WorkerTraining.recordRun(installation, directory);
             });
         }
         createCache(cache, "client", ClientTraining::recordRun);
@@ -87,57 +79,6 @@ public final class TrainCommand implements Callable<Integer> {
                 Files.move(recording, file, StandardCopyOption.ATOMIC_MOVE);
                 Directories.deleteDirectory(directory);
             }
-        }
-    }
-
-    private static void recordWorkerRun(Installation installation, Path directory) {
-        // A worker with TLS loads the classes of one without, and a thousand more.
-        ClusterSpec spec = ClusterSpec.createSmall(1, 1, 1)
-                .withNetwork(false, true)
-                .withNodeOptions(Map.of(NodeRole.GATEWAY.getLabel(), List.of("--allow-anonymous")));
-        try (LocalCluster cluster = LocalCluster.start(installation, directory, spec);
-                HttpClient http = HttpClient.newBuilder()
-                        .version(HttpClient.Version.HTTP_1_1)
-                        .proxy(HttpClient.Builder.NO_PROXY)
-                        .sslContext(TrustedAuthorities.createClientContext(
-                                Objects.requireNonNull(cluster.getManifest().findAuthorityFile())))
-                        .build()) {
-            Path artifact =
-                    new SyntheticArtifact(1, 0, "wait", "training", 4 << 20).writeTo(directory.resolve("model"));
-            String pool = """
-                    {"models": [{"name": "training", "priority": "critical", "approved_digests": ["%s"], "deadline": "5s",
-                                 "quota": {"rate": 100000}, "reserve": {"slots": 1, "replicas": 1}}]}""".formatted(cluster.pushFiles(List.of(artifact)).getFirst());
-            cluster.getAdminClient().sendRequest("PUT", "/v1/pool", pool).requireSuccess();
-
-            String gateway = cluster.getManifest()
-                    .selectNodes(NodeRole.GATEWAY)
-                    .getFirst()
-                    .http();
-            HttpRequest request = HttpRequest.newBuilder(URI.create("https://" + gateway + "/v2/models/training/infer"))
-                    .POST(HttpRequest.BodyPublishers.ofString(REQUEST))
-                    .build();
-            for (int index = 0; index < REQUEST_COUNT; index++) {
-                Polling.waitUntil(
-                        TIMEOUT,
-                        () -> "a result from the cluster in " + directory,
-                        () -> http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-                                        .join()
-                                        .statusCode()
-                                == 200);
-            }
-            // The classes that a worker needs when it loses the leader.
-            cluster.getProcesses().killNode("controller-0");
-            cluster.getProcesses().startNode("controller-0", false);
-            cluster.waitUntilReady("controller-0");
-            // Without models, the worker has nothing to drain.
-            cluster.getAdminClient()
-                    .sendRequest("PUT", "/v1/pool?prune=true", "{\"models\": []}")
-                    .requireSuccess();
-            cluster.getProcesses().terminateNode("worker-0");
-            Polling.waitUntil(
-                    CACHE_WRITE_TIMEOUT,
-                    () -> "the worker in " + directory + " to write its cache",
-                    () -> !cluster.getProcesses().isRunning("worker-0"));
         }
     }
 }
