@@ -54,7 +54,8 @@ The amount is uniform up to 150 ms for each worker of the machine, whose number 
 A worker with CPUs of its own thus has its next spare about a second after a load, and 400 share a little over two thirds of the idle time.
 
 The first version counted nothing else. At full size, on a host that withheld 6 to 7 of the 32 cores, not one worker had a spare at the surge, and only 1.2 of 4.2 GiB had been prefetched: the ramp took 19.4 s (0.4.0: 30 s).
-An idle CPU is the wrong condition where it never comes. What must be avoided is the surge, and the worker's own slots show that. So 8% of the CPUs count as idle in proportion to the free slots,
+On a quiet host, 178 of 316 loads had a spare, and a tenth of all waited over 5 s for their process; the replacements then ran throughout the surge.
+An idle CPU is the wrong condition: it may never come before the surge, and may come during it. The worker's own slots show the surge. So at least 10% of the CPUs count as idle, all idle time counts in proportion to the free slots,
 and one in sixteen of a machine's workers may prefetch whatever its load. Starting the spare with the worker was rejected: its first load would take it, and a restart storm would pay for the warm-up.
 
 `/proc/stat` does not show a cgroup's CPU quota, so there a spare's start competes like any load.

@@ -104,7 +104,8 @@ final class WorkerTraining {
     private CompletableFuture<Integer> sendRequest(String model) {
         String gateway =
                 cluster.getManifest().selectNodes(NodeRole.GATEWAY).getFirst().http();
-        HttpRequest request = HttpRequest.newBuilder(URI.create("https://" + gateway + "/v2/models/" + model + "/infer"))
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("https://" + gateway + "/v2/models/" + model + "/infer"))
                 .POST(HttpRequest.BodyPublishers.ofString(REQUEST))
                 .build();
         return http.sendAsync(request, HttpResponse.BodyHandlers.discarding()).thenApply(HttpResponse::statusCode);

@@ -11,15 +11,15 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs an action once the worker's CPUs have been idle for a given time in all. Other programs or a hypervisor may leave
- * them none, so a little of the time in which the worker's slots are free counts too. Confined to the scheduler's thread.
+ * Runs an action once the worker's CPUs have been idle for a given time in all. That time counts in proportion to the
+ * worker's free slots, so hardly at all in a surge. Confined to the scheduler's thread.
  */
 final class IdleTimeWait {
     /** The share of the CPUs whose idle time does not count, because requests need it in order not to queue. */
     private static final double RESERVED_SHARE = 0.25;
 
-    /** While all slots are free, at least this share of the CPUs counts as idle. */
-    private static final double GUARANTEED_SHARE = 0.08;
+    /** At least this share of the CPUs counts as idle, because other programs or a hypervisor may leave them none. */
+    private static final double GUARANTEED_SHARE = 0.1;
 
     private static final long MIN_PERIOD_NANOS = 250_000_000;
     private static final long CLOCK_TICK_NANOS = 10_000_000;
@@ -77,10 +77,9 @@ final class IdleTimeWait {
         timer = scheduler.schedule(Math.max(MIN_PERIOD_NANOS, periodNanos), () -> {
             long idleNanos = idleClock.getAsLong();
             long elapsedNanos = scheduler.getNanos() - startNanos;
-            long freeNanos = Math.max(0, elapsedNanos - (busyClock.getAsLong() - startBusyNanos));
-            long accruedNanos = (long) Math.max(
-                    GUARANTEED_SHARE * cpuCount * freeNanos,
-                    idleNanos - startIdleNanos - RESERVED_SHARE * cpuCount * elapsedNanos);
+            double freeShare = Math.max(0, 1 - (double) (busyClock.getAsLong() - startBusyNanos) / elapsedNanos);
+            double excessNanos = idleNanos - startIdleNanos - RESERVED_SHARE * cpuCount * elapsedNanos;
+            long accruedNanos = (long) (freeShare * Math.max(excessNanos, GUARANTEED_SHARE * cpuCount * elapsedNanos));
             if (accruedNanos > remainingNanos) {
                 timer = null;
                 action.run();

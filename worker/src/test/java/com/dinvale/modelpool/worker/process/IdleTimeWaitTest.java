@@ -9,43 +9,26 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IdleTimeWaitTest {
     private static final long SECOND = 1_000_000_000;
 
     private final VirtualScheduler scheduler = new VirtualScheduler();
-    private long idleNanos;
     private int runCount;
 
-    private void advanceSeconds(int seconds, double idleCpus) {
-        for (int step = 0; step < 100 * seconds; step++) {
-            idleNanos += (long) (idleCpus * SECOND / 100);
-            scheduler.advanceBy(SECOND / 100);
-        }
-    }
-
-    @Test
-    void countsOnlyTheIdleTimeBeyondAQuarterOfTheCpus() {
-        IdleTimeWait wait = new IdleTimeWait(scheduler, 8, () -> idleNanos);
-        wait.setBusyClock(scheduler::getNanos);
+    @ParameterizedTest
+    @CsvSource({"4, 0, 5", "0, 0, 12.5", "2.5, 0, 12.5", "0, 0.5, 25", "4, 0.9, 50"})
+    void countsIdleTimeBeyondAQuarterOfTheCpusOrATenthOfThemForTheFreeSlots(
+            double idleCpus, double busyShare, double expectedSeconds) {
+        IdleTimeWait wait = new IdleTimeWait(scheduler, 8, () -> (long) (idleCpus * scheduler.getNanos()));
+        wait.setBusyClock(() -> (long) (busyShare * scheduler.getNanos()));
         wait.startWait(10 * SECOND, () -> runCount++);
 
-        advanceSeconds(60, 1.9);
-        advanceSeconds(4, 4);
+        scheduler.advanceBy((long) ((expectedSeconds - 0.1) * SECOND));
         assertThat(runCount).isZero();
-        advanceSeconds(2, 4);
-        assertThat(runCount).isEqualTo(1);
-    }
-
-    @Test
-    void endsOnSaturatedCpusWhileSlotsAreFree() {
-        IdleTimeWait wait = new IdleTimeWait(scheduler, 8, () -> idleNanos);
-        wait.setBusyClock(() -> scheduler.getNanos() / 2);
-        wait.startWait(10 * SECOND, () -> runCount++);
-
-        advanceSeconds(30, 0);
-        assertThat(runCount).isZero();
-        advanceSeconds(3, 0);
+        scheduler.advanceBy(SECOND / 2);
         assertThat(runCount).isEqualTo(1);
     }
 
