@@ -36,18 +36,6 @@ final class WorkerTraining {
     private static final String REQUEST = """
             {"inputs": [{"name": "input", "datatype": "BYTES", "shape": [1], "data": ["training"]}]}""";
 
-    /** Each worker holds three models, so the reserve of the last one displaces a replica. */
-    private static final String POOL = """
-            {"models": [
-              {"name": "critical", "priority": "critical", "approved_digests": ["%s"], "deadline": "5s",
-               "quota": {"rate": 100000}, "reserve": {"slots": 2, "replicas": 2}},
-              {"name": "bulk", "priority": "bulk", "approved_digests": ["%s"], "deadline": "1s",
-               "quota": {"rate": 100000}, "reserve": {"slots": 0.5, "replicas": 2}},
-              {"name": "standard", "approved_digests": ["%s"], "deadline": "5s", "quota": {"rate": 100000},
-               "standby_replicas": 2},
-              {"name": "late", "approved_digests": ["%s"], "deadline": "5s", "quota": {"rate": 100000},
-               "standby_replicas": 0, "reserve": {"replicas": %d}}]}""";
-
     private final LocalCluster cluster;
     private final HttpClient http;
     private final Path directory;
@@ -96,8 +84,18 @@ final class WorkerTraining {
         waitForResult("late");
     }
 
+    /** Each worker holds three models, so the reserve of the last one displaces a replica. */
     private void applyPool(List<String> digests, int lateReplicaCount) {
-        String pool = POOL.formatted(digests.get(0), digests.get(1), digests.get(2), digests.get(3), lateReplicaCount);
+        String pool = """
+            {"models": [
+              {"name": "critical", "priority": "critical", "approved_digests": ["%s"], "deadline": "5s",
+               "quota": {"rate": 100000}, "reserve": {"slots": 2, "replicas": 2}},
+              {"name": "bulk", "priority": "bulk", "approved_digests": ["%s"], "deadline": "1s",
+               "quota": {"rate": 100000}, "reserve": {"slots": 0.5, "replicas": 2}},
+              {"name": "standard", "approved_digests": ["%s"], "deadline": "5s", "quota": {"rate": 100000},
+               "standby_replicas": 2},
+              {"name": "late", "approved_digests": ["%s"], "deadline": "5s", "quota": {"rate": 100000},
+               "standby_replicas": 0, "reserve": {"replicas": %d}}]}""".formatted(digests.get(0), digests.get(1), digests.get(2), digests.get(3), lateReplicaCount);
         cluster.getAdminClient().sendRequest("PUT", "/v1/pool", pool).requireSuccess();
     }
 
