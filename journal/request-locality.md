@@ -69,6 +69,11 @@ all, which is harmless, and spares a new dispatch mode. The change for bulk requ
 On real processes, with 12 workers at the usual load on four shared CPUs, the share fell from 20.9% to 7.0% (one run each). In the
 surge such a pool is 90% full, with six shared slots in a zone, and still misses the goal.
 
+A pool of 20 workers whose CPUs other work had saturated, so that 5% of the receipts missed, still had 51% cross from the gateways, and 6% from the
+proxies. The router counted 55 MiB from gateways to workers for 25 MiB of requests, and 1.2 times the requests in a healthy run. The rest is probably
+[the probes of suspected workers](impaired-workers.md), which every gateway sends to every zone, and hedges. I did not count them apart. The first 51%
+above was also measured on saturated CPUs.
+
 A zone gets replicas of its own once its requests of the last minute fill `minSlots`, the existing limit below which a replica is
 not worth a load. The alternative was to load when the crossed bytes exceed the artifact's size. That is right in money, but never
 loads for inputs of 2 KB, and the goal is a share. The first version kept a zone's replica by its share of the last 2 s. At one
