@@ -47,15 +47,15 @@ def list_descendants(process_id: int) -> list[int]:
     return children + [descendant for child in children for descendant in list_descendants(child)]
 
 
-def read_cpu_seconds(process_ids: list[int]) -> tuple[float, float]:
-    """Returns the CPU time of the living threads that are not JIT compilers, and of those that are."""
-    seconds = [0.0, 0.0]
+def read_cpu_seconds(process_ids: list[int]) -> dict[tuple[str, bool], float]:
+    """Returns the CPU time of each thread, by its id and whether it is a JIT compiler."""
+    seconds = {}
     for process_id in process_ids:
         for thread in Path(f"/proc/{process_id}/task").glob("*"):
             with contextlib.suppress(OSError):
                 is_compiler = "Compiler" in (thread / "comm").read_text()
-                seconds[is_compiler] += int((thread / "schedstat").read_text().split()[0]) / 1e9
-    return seconds[0], seconds[1]
+                seconds[thread.name, is_compiler] = int((thread / "schedstat").read_text().split()[0]) / 1e9
+    return seconds
 
 
 class Generator:
@@ -96,9 +96,10 @@ def measure_cpu(run_load: Callable[[], Report], list_parts: Callable[[], dict[st
     report = run_load()
     report |= {"rate": report["results"] / report["seconds"], "compiler_share": 0}
     for name, ids in list_parts().items():
-        own_seconds, compiler_seconds = read_cpu_seconds(ids)
-        report[name] = 1e6 * (own_seconds - before[name][0]) / max(1, report["results"])
-        report["compiler_share"] += (compiler_seconds - before[name][1]) / report["seconds"]
+        used = {key: seconds - before[name].get(key, 0) for key, seconds in read_cpu_seconds(ids).items()}
+        compiler_seconds = sum(seconds for (_, is_compiler), seconds in used.items() if is_compiler)
+        report[name] = 1e6 * (sum(used.values()) - compiler_seconds) / max(1, report["results"])
+        report["compiler_share"] += compiler_seconds / report["seconds"]
     return report
 
 
