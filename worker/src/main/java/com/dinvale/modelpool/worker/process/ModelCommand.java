@@ -73,8 +73,9 @@ public final class ModelCommand {
             "-XX:-C1ProfileInlinedCalls",
             "-XX:-C1ProfileBranches",
             "-XX:-C1ProfileCheckcasts",
-            // Only C2 has the intrinsic, which hashes ten times faster. It is compiled after about 128 KiB of inputs.
-            "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.SHA2::implCompress,0.02");
+            // Only C2 has the intrinsic, which hashes ten times faster. Compiling it costs as much as hashing
+            // 2 MiB without it, so it waits for that much.
+            "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.SHA2::implCompress,0.3");
 
     /** These keep C2 out of the start, and let it compile a method once that has cost as much as its compilation. */
     private static final List<String> C2_OPTIONS = List.of(
