@@ -1,0 +1,35 @@
+# A gateway that cannot keep up
+
+## Problem
+
+A request's deadline counts from its arrival at the machine, so the router refuses one that can no longer finish. That did not protect
+critical requests. A gateway read 256 KiB from each connection per iteration, and a request needs several iterations.
+
+The test: one gateway shares a CPU with a busy loop, and can answer about 22,000 requests/s. An open-loop client sends 1,000 critical
+requests/s (180 ms) and bulk requests (1 s) on four HTTP/2 connections, all of 1 KiB. Echo workers answer after 30 ms. The client
+drops what it cannot send within 10 ms. Each cell is one run of 4 s, and shows the critical requests in time and the timely bulk results per second.
+
+| Bulk requests/s | Critical connection apart: before | after | Same connections: before | after |
+|---|---|---|---|---|
+| 20,000 | | | 100%; 20,000 | 100%; 20,000 |
+| 30,000 | 98%; 22,800 | 100%; 23,600 | 25%; 19,600 | 100%; 21,900 |
+| 45,000 | | | 6%; 20,600 | 50%; 22,000 |
+| 60,000 | 0%; 21,300 | 100%; 22,200 | 0%; 18,100 | 8%; 17,300 |
+
+Another run before the change had 72% in the last row. With the connection apart, the critical p99 was 65 to 72 ms afterwards, and 89 ms at 120,000.
+
+## What was done
+
+1. A read whose requests have waited counts against the `ReadScheduler`'s budget, unless its connection has critical requests. Iterations
+   become short, and TCP passes the backlog to the bulk senders, which costs the gateway nothing.
+2. `BacklogShedder` refuses from a standing backlog. On a connection with critical requests it refuses all others until the backlog ends.
+   Elsewhere it refuses only the old ones, because a refusal costs about 40% of a result, and refusing all would leave no goodput.
+3. A critical connection reads several parts of a backlog per iteration. `ArrivalTimes` had read one part, of 10 ms or an eighth of the
+   age, so the backlog grew to eight iterations: the first version refused half of the critical requests although the loop had time for them.
+
+## The limit
+
+On shared connections, the protection ends at about one and a half times the capacity. `ss` showed why: 3.5 MB of backlog were in the
+sender's socket and 0.6 MB in the gateway's, where requests look young. Refusing only those above the limit gave 57 to 75% at 30,000.
+Judging by the oldest request of each iteration changed nothing. Refusing whenever reads are large would reach the rate of refusals,
+about 2.5 times the capacity, but beyond that it would serve nobody. Callers that need the protection use a connection of their own.
