@@ -40,9 +40,10 @@ once the other parts became faster.
 - **Call links** take encoding, TLS and system calls off the routing thread. Moving the main links between loops would need a protocol
   to keep their order, so a saturated gateway dials one more link to each worker that it uses, as it does for payloads. A pool whose
   gateways are not saturated has none. They stay open afterwards. Critical attempts keep the main link.
-- **Only while saturated.** A wake-up costs 20 to 40 µs here, more than a small request. The loops start above 85% of a CPU, and stop
-  when all of them together use less than one. Stopping at half of the request rate that started them was rejected: a stall at a low
-  rate would have left them on for good.
+- **Only while saturated.** A wake-up costs 20 to 40 µs here, more than a small request. The loops start when the routing thread uses 70% of a CPU and sleeps
+  less than 400 times a second, and stop when all of them together use less than 1.25 CPUs. The first version started at 85% alone. That was
+  wrong both ways: collections and stolen time kept a saturated thread below it, and at 5,000 requests/s over TLS a thread can reach it with
+  most of its capacity left. Stopping at half of the request rate that started them was rejected: a stall at a low rate would have left them on for good.
 
 ## Result
 

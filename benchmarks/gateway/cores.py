@@ -74,8 +74,9 @@ def start_pool(stack: ExitStack, home: Path, directory: Path, worker_count: int)
     (directory / "pool.json").write_text(json.dumps({"models": [model | {"quota": {"rate": 1_000_000}}]}))
     run_command(*modelpool, "apply", cluster, "-f", directory / "pool.json")
     nodes = {node["role"]: node for node in json.loads((directory / "cluster/cluster.json").read_text())["nodes"]}
-    for role in ("gateway", "worker"):
-        os.kill(nodes[role]["pid"], signal.SIGKILL)
+    # A gateway that is killed would stay registered, and keep its share of the quota.
+    os.kill(nodes["gateway"]["pid"], signal.SIGTERM)
+    os.kill(nodes["worker"]["pid"], signal.SIGKILL)
     command: list[str] = nodes["gateway"]["command"]
     java = [f"{os.environ['JAVA_HOME']}/bin/java", f"@{home}/conf/common.options", "-cp", f"{home}/lib/*"]
     controller = command[command.index("--controllers") + 1]
@@ -93,6 +94,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--seconds", type=int, default=4, help="length of one run")
     arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         command = start_pool(stack, arguments.installation, directory, arguments.workers)

@@ -1,8 +1,13 @@
 package com.dinvale.modelpool.gateway.backend;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.dinvale.modelpool.api.Libc;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,26 +17,44 @@ import org.jspecify.annotations.Nullable;
  * (journal/gateway-threads.md). Thread-safe.
  */
 public final class CallLoops implements AutoCloseable {
-    /** The share of a CPU above which the routing loop is saturated. */
-    private static final double SATURATED_UTILIZATION = 0.85;
+    /** A routing loop that gets less of a CPU is starved, which more threads would not cure. */
+    private static final double MIN_UTILIZATION = 0.7;
+
+    /**
+     * A saturated loop sleeps only for garbage collections. One that sleeps more often has capacity left however busy it
+     * is, because its cost per call falls severalfold once calls share its wake-ups.
+     */
+    private static final double MAX_SLEEPS_PER_SECOND = 400;
+
+    /** The hand-overs add at least a quarter, so the routing loop alone can do what takes all loops this many CPUs. */
+    private static final double MIN_SPREAD_CPU_COUNT = 1.25;
+
+    private static final int RUSAGE_THREAD = 1;
+    private static final int RUSAGE_FIELD_COUNT = 18;
+    private static final int VOLUNTARY_SWITCHES_INDEX = 16;
 
     /** One sample may show a burst or a pause. */
     private static final int MIN_SAMPLE_COUNT = 2;
 
     private final NodeLoop routingLoop;
     private final int loopCount;
+    private final MemorySegment getrusage = Libc.findFunction("getrusage");
+    private final MemorySegment usage = Arena.ofAuto().allocate(JAVA_LONG, RUSAGE_FIELD_COUNT);
     private volatile boolean active;
 
     // Guarded by this.
     private @Nullable IoLoops loops;
     private long sampledNanos;
     private long sampledCpuNanos;
+    private long sampledSleepCount;
     private int contraryCount;
 
     /** Critical and other models each get {@code loopCount} loops. With fewer than two, there is no CPU to spread to. */
     public CallLoops(NodeLoop routingLoop, int loopCount) {
         this.routingLoop = routingLoop;
         this.loopCount = loopCount;
+        // Linking the native call and loading the management classes would block the routing loop.
+        Libc.callFunction(getrusage, RUSAGE_THREAD, usage.address(), 0, 0);
         sampledNanos = routingLoop.getNanos();
         sampledCpuNanos = routingLoop.readCpuNanos();
     }
@@ -47,7 +70,7 @@ public final class CallLoops implements AutoCloseable {
         return loops.selectLoop(critical ? Priority.CRITICAL : Priority.BULK);
     }
 
-    /** Must be called periodically. */
+    /** Must be called periodically, on the routing loop. */
     public synchronized void sampleUtilization() {
         if (loopCount < 2) {
             return;
@@ -59,14 +82,23 @@ public final class CallLoops implements AutoCloseable {
                     .mapToLong(NodeLoop::readCpuNanos)
                     .sum();
         }
-        recordUtilization((double) (cpuNanos - sampledCpuNanos) / (double) (nowNanos - sampledNanos));
+        Libc.callFunction(getrusage, RUSAGE_THREAD, usage.address(), 0, 0);
+        long sleepCount = usage.getAtIndex(JAVA_LONG, VOLUNTARY_SWITCHES_INDEX);
+        double elapsedNanos = (double) (nowNanos - sampledNanos);
+        recordUtilization(
+                (double) (cpuNanos - sampledCpuNanos) / elapsedNanos,
+                (double) (sleepCount - sampledSleepCount) * 1e9 / elapsedNanos);
+        sampledSleepCount = sleepCount;
         sampledNanos = nowNanos;
         sampledCpuNanos = cpuNanos;
     }
 
-    /** {@code cpuCount} is what the routing loop and these loops have used together. Below 1, the former alone suffices. */
-    public synchronized void recordUtilization(double cpuCount) {
-        contraryCount = (active ? cpuCount < 1 : cpuCount > SATURATED_UTILIZATION) ? contraryCount + 1 : 0;
+    /** {@code cpuCount} is what the routing loop and these loops have used together; {@code sleepsPerSecond} are the former's. */
+    public synchronized void recordUtilization(double cpuCount, double sleepsPerSecond) {
+        boolean contrary = active
+                ? cpuCount < MIN_SPREAD_CPU_COUNT
+                : cpuCount > MIN_UTILIZATION && sleepsPerSecond < MAX_SLEEPS_PER_SECOND;
+        contraryCount = contrary ? contraryCount + 1 : 0;
         if (contraryCount == MIN_SAMPLE_COUNT) {
             contraryCount = 0;
             active = !active;

@@ -192,8 +192,8 @@ class DispatchChannelTest {
                 .setReplicaTable(ReplicaTable.newBuilder().setReadsParameters(true))
                 .build());
         results.take();
-        callLoops.recordUtilization(0.95);
-        callLoops.recordUtilization(0.95);
+        callLoops.recordUtilization(0.95, 0);
+        callLoops.recordUtilization(0.95, 0);
         long attemptId = 0;
         Received bulk;
         do {

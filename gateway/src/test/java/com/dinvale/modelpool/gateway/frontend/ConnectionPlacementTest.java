@@ -114,7 +114,7 @@ class ConnectionPlacementTest {
         waitForLoop(List.of(fixture.loop));
         CallLoops callLoops = fixture.state.callLoops;
         Scheduler.Timer saturation = fixture.loop.callAndWait(
-                () -> fixture.loop.scheduleRepeating(1_000_000, () -> callLoops.recordUtilization(1.5)));
+                () -> fixture.loop.scheduleRepeating(1_000_000, () -> callLoops.recordUtilization(1.5, 0)));
         List<NodeLoop> bulkLoops = List.of(callLoops.selectLoop(false), callLoops.selectLoop(false));
         waitForLoop(bulkLoops);
         sendRequests("echo", SMALL, 10);

@@ -1,0 +1,36 @@
+package com.dinvale.modelpool.gateway.backend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.transport.NodeLoop;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CallLoopsTest {
+    @AutoClose
+    private final NodeLoop routingLoop = new NodeLoop("routing");
+
+    @AutoClose
+    private final CallLoops loops = new CallLoops(routingLoop, 2);
+
+    @ParameterizedTest
+    @CsvSource({"0.8, 50, true", "0.95, 2000, false", "0.5, 0, false"})
+    void startOnlyAfterTwoSamplesOfAThreadThatNeitherSleepsNorStarves(
+            double cpuCount, double sleepsPerSecond, boolean expected) {
+        loops.recordUtilization(cpuCount, sleepsPerSecond);
+        assertThat(loops.isActive()).isFalse();
+        loops.recordUtilization(cpuCount, sleepsPerSecond);
+        assertThat(loops.isActive()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1.2, false", "1.3, true"})
+    void stopWhenOneThreadWouldSuffice(double cpuCount, boolean expected) {
+        loops.recordUtilization(1, 0);
+        loops.recordUtilization(1, 0);
+        loops.recordUtilization(cpuCount, 2000);
+        loops.recordUtilization(cpuCount, 2000);
+        assertThat(loops.isActive()).isEqualTo(expected);
+    }
+}
