@@ -78,11 +78,6 @@ final class ReloadableInstance<P> implements Instance<P> {
     }
 
     @Override
-    public boolean hasProcess() {
-        return active.instance.hasProcess();
-    }
-
-    @Override
     public void startProcess() {
         active.instance.startProcess();
     }

@@ -36,11 +36,6 @@ public interface ReplicaHost<P> {
 
     /** One replica's artifact and process. */
     interface Instance<P> extends ReplicaExecutor<P> {
-        /** Returns whether the process has finished starting, as a spare one has from the beginning. */
-        default boolean hasProcess() {
-            return false;
-        }
-
         /** The replica's memory is reserved. The process may start, and loads once the artifact is fetched. */
         void startProcess();
 

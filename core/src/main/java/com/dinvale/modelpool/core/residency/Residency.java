@@ -417,7 +417,6 @@ final class Residency<P> {
                     new GuardedExecutor<>(instance, this::onExecutorFailed),
                     () -> stop("the replica was evicted"));
             slotReplica.setVersion(key.version());
-            processRunning = instance.hasProcess();
         }
 
         private void onExecutorFailed(Throwable cause) {

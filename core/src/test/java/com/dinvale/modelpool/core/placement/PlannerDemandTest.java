@@ -246,7 +246,7 @@ class PlannerDemandTest {
     }
 
     @Test
-    void loadsThatTakeSpareProcessesNeedNoBudget() {
+    void loadsThatTakeSpareProcessesReturnTheBudgetWithinARound() {
         pool.hasSpareProcesses = true;
         pool.addWorkers(
                 100,
@@ -259,6 +259,8 @@ class PlannerDemandTest {
         pool.startRate = 80;
         pool.ratesByModel.put("model", 2000.0);
         pool.advanceSeconds(0.2);
+        assertThat(pool.loadCount).isLessThan(50);
+        pool.advanceSeconds(0.3);
 
         assertThat(pool.loadCount).isEqualTo(100);
         assertThat(pool.startingCount).isZero();

@@ -271,16 +271,6 @@ final class SimulatedWorker {
             private boolean stopped;
 
             @Override
-            public boolean hasProcess() {
-                return takesSpare;
-            }
-
-            @Override
-            public int getSlotsPerBatch() {
-                return Math.max(1, model.getThreads());
-            }
-
-            @Override
             public void startProcess() {
                 if (pool.startRate > 0 && !takesSpare) {
                     pool.startingCount++;

@@ -118,8 +118,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         return state.compareTo(State.READY) < 0;
     }
 
-    @Override
-    public boolean hasProcess() {
+    private boolean hasProcess() {
         return child.isSpawned()
                 && control != null
                 && threads.size() >= context.command().getSlotCount();
@@ -144,6 +143,9 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         connectedNanos = reservedNanos;
         child.startLoad(model.getPriority());
         image.loadImage().whenCompleteAsync(this::onImageLoaded, context.loop());
+        if (hasProcess()) {
+            context.loop().execute(this::onStartProgress);
+        }
     }
 
     private void onSpawned() {

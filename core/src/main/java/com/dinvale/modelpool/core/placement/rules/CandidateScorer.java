@@ -95,6 +95,7 @@ final class CandidateScorer {
             return null;
         }
         cost += COSTS.load() + selection.cost() + (holders.contains(occupancy.getWorker()) ? 0 : COSTS.fetch());
+        cost += request.isStandby() || occupancy.getWorker().hasSpareProcess() ? 0 : COSTS.processStart();
         if (request.replicaClass() == ReplicaClass.ELASTIC && !hasStrandedSlots(state, request, occupancy)) {
             // Demand that gets only part of a worker's slots needs further loads, each with its own victims.
             int slotCount = occupancy.getWorker().getSpec().getSlotCount();

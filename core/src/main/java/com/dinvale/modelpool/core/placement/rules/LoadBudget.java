@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one limit on loads: a machine runs a few process starts or prefetches per CPU. A load counts only those of its own or
- * a higher rank, so it never waits for a lower one. A spare process, or one that has started, does not count, however long its model
- * takes to load, except that prefetches wait for it (journal/load-budget.md).
+ * a higher rank, so it never waits for a lower one. A load counts until its victims have exited and its process has started,
+ * which a spare one has. From then on only prefetches wait for it, however long its model takes to load
+ * (journal/load-budget.md).
  */
 public final class LoadBudget {
     /** From lowest to highest. */
@@ -98,7 +99,7 @@ public final class LoadBudget {
 
     /** Returns whether no worker may load. */
     boolean isExhausted() {
-        if (checkedMachineId == null || (takesSpares() && state.getRound().spareCount() > 0)) {
+        if (checkedMachineId == null) {
             return false;
         }
         while (isFull(checkedMachineId)) {
@@ -116,16 +117,12 @@ public final class LoadBudget {
                 || getUnits(machineId) >= getLimit(members.next().getWorker());
     }
 
-    private boolean takesSpares() {
-        return rank.compareTo(Rank.NORMAL) >= 0;
-    }
-
     /** Standby replicas and prefetches also wait until the worker's link is free of other loads, and it has CPU time to spare. */
     public boolean allowsLoad(Occupancy occupancy) {
         WorkerState worker = occupancy.getWorker();
         boolean withinLimit = getUnits(worker.getMachineId()) < getLimit(worker);
-        if (takesSpares()) {
-            return withinLimit || worker.hasSpareProcess();
+        if (rank.compareTo(Rank.NORMAL) >= 0) {
+            return withinLimit;
         }
         return !chargedWorkers.contains(worker)
                 && !occupancy.hasReplica(replica -> replica.getState() == ReplicaState.FETCHING)
@@ -145,14 +142,11 @@ public final class LoadBudget {
         return chargedWorkers.size();
     }
 
-    /** Must precede the action of the load, which takes the worker's spare process. */
     public void chargeLoad(WorkerState worker) {
-        if (!takesSpares() || !worker.hasSpareProcess()) {
-            int unitCount = rank == Rank.PREFETCH ? 1 : LOADS.prefetchesPerStart();
-            countsByMachine.put(worker.getMachineId(), getUnits(worker.getMachineId()) + unitCount);
-            chargedWorkers.add(worker);
-            transferCountsByMachine.merge(worker.getMachineId(), 1, Integer::sum);
-        }
+        int unitCount = rank == Rank.PREFETCH ? 1 : LOADS.prefetchesPerStart();
+        countsByMachine.put(worker.getMachineId(), getUnits(worker.getMachineId()) + unitCount);
+        chargedWorkers.add(worker);
+        transferCountsByMachine.merge(worker.getMachineId(), 1, Integer::sum);
     }
 
     private static int getLimit(WorkerState worker) {

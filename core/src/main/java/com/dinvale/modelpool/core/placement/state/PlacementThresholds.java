@@ -97,6 +97,7 @@ public final class PlacementThresholds {
             /* zone= */ 60,
             /* elasticVictim= */ 40,
             /* fetch= */ 35,
+            /* processStart= */ 15,
             /* strandedSlots= */ 25,
             /* popularVictim= */ 20,
             /* contention= */ 12,
@@ -306,6 +307,7 @@ public final class PlacementThresholds {
      * @param zone per pinned replica of the model in the worker's zone
      * @param elasticVictim for evicting an elastic replica
      * @param fetch for a worker without the artifact on disk; less than {@code elasticVictim}
+     * @param processStart for a worker without a spare process, whose load holds the budget longer
      * @param strandedSlots for a worker that fits the largest model, since nothing else would use the others' slots
      * @param popularVictim at most, for evicting the only replica of an idle model
      * @param contention for a worker whose shared slots are all busy
@@ -320,6 +322,7 @@ public final class PlacementThresholds {
             double zone,
             double elasticVictim,
             double fetch,
+            double processStart,
             double strandedSlots,
             double popularVictim,
             double contention,

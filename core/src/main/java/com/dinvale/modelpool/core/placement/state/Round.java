@@ -12,7 +12,6 @@ import java.util.Map;
  *
  * @param index counts from 1 within a term
  * @param workerCountsByMachine the keys are those of {@link WorkerState#getMachineId}
- * @param spareCount the workers that have a spare process
  * @param totalBudget the process starts that all machines may run at a time
  * @param meanSharedSlots the shared slots of a worker, on average, and at least 1
  */
@@ -20,10 +19,9 @@ public record Round(
         int index,
         long startNanos,
         Map<String, Integer> workerCountsByMachine,
-        int spareCount,
         int totalBudget,
         double meanSharedSlots) {
-    static final Round NONE = new Round(0, 0, Map.of(), 0, 0, 1);
+    static final Round NONE = new Round(0, 0, Map.of(), 0, 1);
 
     /** Spaces a scan of {@code itemCount} items, so that a round visits about one sample of them on average. */
     public boolean isTurnOf(int itemCount) {
@@ -32,10 +30,9 @@ public record Round(
 
     Round createNext(List<Occupancy> occupancies, long nowNanos) {
         if (!isTurnOf(occupancies.size())) {
-            return new Round(index + 1, nowNanos, workerCountsByMachine, spareCount, totalBudget, meanSharedSlots);
+            return new Round(index + 1, nowNanos, workerCountsByMachine, totalBudget, meanSharedSlots);
         }
         Map<String, Integer> workerCounts = new HashMap<>();
-        int spares = 0;
         int workerCount = 0;
         int budget = 0;
         double sharedSlots = 0;
@@ -44,12 +41,11 @@ public record Round(
             if (worker.isSchedulable()) {
                 workerCount++;
                 sharedSlots += occupancy.getSharedSlots();
-                spares += worker.hasSpareProcess() ? 1 : 0;
                 budget +=
                         workerCounts.merge(worker.getMachineId(), 1, Integer::sum) == 1 ? worker.getMachineBudget() : 0;
             }
         }
         return new Round(
-                index + 1, nowNanos, workerCounts, spares, budget, Math.max(1, sharedSlots / Math.max(1, workerCount)));
+                index + 1, nowNanos, workerCounts, budget, Math.max(1, sharedSlots / Math.max(1, workerCount)));
     }
 }

@@ -71,10 +71,7 @@ public final class StateWriter {
             case Action.Load load -> {
                 Replica replica = new Replica(load.worker(), load.model(), load.version(), nowNanos);
                 state.attachReplica(replica);
-                state.setStarting(
-                        replica,
-                        load.replicaClass() == ReplicaClass.STANDBY
-                                || !load.worker().takeSpareProcess());
+                state.setStarting(replica, true);
                 assignReplica(replica, load.replicaClass(), load.reservedSlots());
                 events.addEvent(PlacementEvent.Kind.LOAD, replica, EventLog.formatKeyword(load.purpose()), "");
             }

@@ -49,7 +49,6 @@ public final class WorkerState {
     private boolean cordoned;
     private boolean terminating;
     private boolean impaired;
-    private boolean hasSpareProcess;
 
     WorkerState(String id, WorkerSpec spec) {
         this.id = id;
@@ -87,14 +86,7 @@ public final class WorkerState {
 
     /** Returns whether the next load, unless that is of a standby replica, needs no process start. */
     public boolean hasSpareProcess() {
-        return hasSpareProcess;
-    }
-
-    /** Returns whether there was one. */
-    boolean takeSpareProcess() {
-        boolean taken = hasSpareProcess;
-        hasSpareProcess = false;
-        return taken;
+        return lastReport != null && lastReport.getHasSpareProcess();
     }
 
     public long getPolicyRevision() {
@@ -232,7 +224,6 @@ public final class WorkerState {
         if (report.getAssignmentTerm() == term && report.getAssignmentSequence() >= awaitedSequence) {
             awaitedSequence = 0;
         }
-        hasSpareProcess = isAwaitingReport() ? hasSpareProcess : report.getHasSpareProcess();
     }
 
     /** Returns whether this is the first time since the session began or the worker was lost. */
