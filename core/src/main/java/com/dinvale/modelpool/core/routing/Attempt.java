@@ -521,8 +521,12 @@ final class Attempt<P> {
 
     /** Where most workers wait for a CPU, so do their replies, and a probe or a hedge would lengthen the wait. */
     private void extendTimeout(Consumer<Attempt<P>> task) {
-        long extensionNanos =
-                Math.min(model.estimateShortageNanos(), model.getPolicy().getDeadlineNanos() / 2);
+        long shortageNanos = model.estimateShortageNanos();
+        // One worker may be far worse than most, so time remains for a hedge unless that would be late on any worker.
+        long spareNanos =
+                stopNanos - model.gateway.scheduler.getNanos() - model.serviceTime.getMeanNanos() - shortageNanos;
+        long extensionNanos = Math.min(
+                shortageNanos, (spareNanos > 0 ? spareNanos : model.getPolicy().getDeadlineNanos()) / 2);
         if (extensionNanos > 0) {
             timer = model.gateway.timeouts.schedule(extensionNanos, () -> task.accept(this));
         } else {

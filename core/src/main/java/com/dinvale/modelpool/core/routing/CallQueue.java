@@ -75,7 +75,9 @@ final class CallQueue<P> {
         Target target = replicas.selectTarget(criteria, nowNanos);
         MachineLimiter machine = criteria.takeLimitingMachine();
         admission.setLimitingMachine(target == null ? machine : null);
-        if (admission.isCpuLimited()) {
+        // If the attempts fill this gateway's share of the slots, the model may lack replicas too.
+        if (admission.isCpuLimited()
+                && replicas.countInFlight(digest) * model.gateway.getGatewayCount() < replicas.countSlots(digest)) {
             statistics.recordCpuLimit();
         }
         return target;

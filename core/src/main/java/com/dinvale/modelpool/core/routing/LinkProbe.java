@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.routing;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import com.google.protobuf.ByteString;
 
 /**
@@ -16,6 +17,7 @@ public final class LinkProbe {
     private static final ByteString PADDING = ByteString.copyFrom(new byte[2048]);
 
     final String workerId;
+    private final RoutingContext context;
     private final WorkerSession<?> session;
     private final Runnable onStall;
     /** 0 if no probe is in flight. */
@@ -24,8 +26,9 @@ public final class LinkProbe {
     private int silentTickCount;
     private int stalledTickCount;
 
-    LinkProbe(String workerId, WorkerSession<?> session, Runnable onStall) {
+    LinkProbe(String workerId, RoutingContext context, WorkerSession<?> session, Runnable onStall) {
         this.workerId = workerId;
+        this.context = context;
         this.session = session;
         this.onStall = onStall;
     }
@@ -64,9 +67,9 @@ public final class LinkProbe {
         }
     }
 
-    /** Returns the ticks in stalls since the last call. */
+    /** Returns the ticks in stalls since the last call; 0 while the whole pool lacks CPU time, which stalls healthy links. */
     int takeStalledTickCount() {
-        int count = stalledTickCount;
+        int count = context.cpuPressure.isSevere(context.scheduler.getNanos()) ? 0 : stalledTickCount;
         stalledTickCount = 0;
         return count;
     }

@@ -71,8 +71,8 @@ public final class WorkerConnection<P> {
         machines = shared.machines();
         session = new WorkerSession<>(context, channel, connections::size, this::onClosed);
         relay = new PolicyRelay(context, session);
-        linkProbe =
-                new LinkProbe(workerId, session, () -> replicas.forEach(ready -> ready.replica.health.markSuspect()));
+        linkProbe = new LinkProbe(
+                workerId, context, session, () -> replicas.forEach(ready -> ready.replica.health.markSuspect()));
         connections.add(this);
         host.onLinkOpened(linkProbe);
     }

@@ -46,8 +46,10 @@ final class PriorityPressure {
                 / (double) slackNanos;
         if (outranksOthers && queueNanos > costNanos) {
             // The model lacks slots, so it loses throughput while they wait. A quarter of its cost is noticeable.
+            // The bound keeps this below the model's own target.
             requestPressure = Math.max(
-                    requestPressure, NOTICEABLE * Math.min(2, 4.0 * (double) time.cpuWaitNanos() / (double) costNanos));
+                    requestPressure,
+                    NOTICEABLE * Math.min(1.5, 4.0 * (double) time.cpuWaitNanos() / (double) costNanos));
         }
         expiryNanos = nowNanos + Math.max(INTERVAL_NANOS, runNanos);
         return requestPressure;

@@ -5,7 +5,6 @@ import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Priority;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,7 +99,6 @@ class SharedProcessorsTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "withheld-cpu-time.md", message = "admitted requests without a result")
     void requestsBeyondTheWithheldProcessorsAreRefusedInsteadOfTimingOut() {
         SharedProcessors processors = addHost(20, 8);
         VirtualTraffic traffic = new VirtualTraffic(pool, "model", 120, 1, 0, 1);

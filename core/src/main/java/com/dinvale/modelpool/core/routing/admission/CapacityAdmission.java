@@ -125,7 +125,8 @@ public final class CapacityAdmission {
         boolean tolerated =
                 waitNanos + executionNanos < model.getPolicy().getDeadlineNanos() / THRESHOLDS.toleratedWaitDivisor();
         updateOverload(shallow, tolerated, nowNanos);
-        if ((!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * getMaxWaitShare(nowNanos)))
+        double waitShare = shallow ? THRESHOLDS.maxWaitShare() : getMaxWaitShare(nowNanos);
+        if ((!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * waitShare))
                 || (overloaded && !shallow && !negligible)) {
             lastRefusalNanos = nowNanos;
             return refuse("has " + replicas.countReplicas(queueDigest)
@@ -139,7 +140,7 @@ public final class CapacityAdmission {
         if (nowNanos - cpuLimitedUntilNanos >= 0) {
             return THRESHOLDS.maxWaitShare();
         }
-        return model.isCritical() ? 0.5 : 0.125;
+        return model.isCritical() ? 0.5 : claim.isWithinReserve(nowNanos) ? 0.25 : 0.125;
     }
 
     private @Nullable Failure checkCpuWait(MachineLimiter machine, long slackNanos, long nowNanos) {

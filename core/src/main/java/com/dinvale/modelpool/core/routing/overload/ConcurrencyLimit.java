@@ -70,14 +70,14 @@ final class ConcurrencyLimit {
         return (queueNanos + (1 - openShare) * (double) responseNanos) / (openShare * openShare);
     }
 
-    /** {@code pressure} has held for {@code periods}. */
-    void applyPressure(double pressure, double periods) {
+    /** {@code pressure} has held for {@code periods}. A new limit starts at {@code initialLimit}. */
+    void applyPressure(double pressure, double periods, int initialLimit) {
         double step = GAIN * (1 - pressure / target) * periods;
         lowPressurePeriods = 2 * pressure > target ? 0 : lowPressurePeriods + (hasRoom() ? 0 : periods);
         if (pressure > target) {
             // Further below the attempts in flight, it would shed no sooner, and would only take longer to recover.
             double minLimit = Math.clamp(inFlightCount / 2.0, 1, limit);
-            limit = Math.max(minLimit, (isActive() ? limit : inFlightCount + 1) * Math.exp(step));
+            limit = Math.max(minLimit, (isActive() ? limit : initialLimit) * Math.exp(step));
             unusedPeriods = 0;
         } else if (!hasRoom()) {
             step *= Math.clamp(lowPressurePeriods, 1, MAX_ACCELERATION);

@@ -35,7 +35,7 @@ public final class CpuClaim {
         return creditNanos;
     }
 
-    boolean isWithinReserve(long nowNanos) {
+    public boolean isWithinReserve(long nowNanos) {
         return updateCredit(nowNanos) > 0;
     }
 

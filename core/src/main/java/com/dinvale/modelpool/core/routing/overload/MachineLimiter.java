@@ -124,7 +124,9 @@ public final class MachineLimiter {
             double median = pressure.getPressure(rank % PRIORITY_COUNT, nowNanos);
             // While lower ranks have attempts in flight, their end may be enough.
             double ownShare = (limit.inFlightCount + 1.0) / (inFlightCount - higherCount + 1);
-            limit.applyPressure(median, median > limit.target ? ownShare * ownShare * periods : periods);
+            // Critical reserves are not even held at their present use while other work could yield.
+            int initialLimit = (rank == 0 ? inFlightCount : limit.inFlightCount) + 1;
+            limit.applyPressure(median, median > limit.target ? ownShare * ownShare * periods : periods, initialLimit);
             // Attempts that each have a CPU do not wait for one another.
             limit.floor = Math.max(1, (double) cpuCount / gateway.getGatewayCount() - higherCount);
             limit.openShare += ((isOutranked(rank) ? 0 : 1) - limit.openShare) * periods;
