@@ -20,7 +20,7 @@ A load counts only those of its own rank or higher (critical, normal, standby, p
 
 A load whose best worker lacks budget waits for it; taking the next worker would make a pinned replica's packing depend on timing.
 
-A load that takes a [spare process](spare-process.md) is outside the budget.
+A load that takes a [spare process](spare-process.md#the-loads-still-need-pacing) holds the budget only until its victims have exited.
 
 ## Serve or refuse at once
 

@@ -6,7 +6,7 @@ In dense `month-end`, the surge needs about 360 loads. Each began with a process
 took another 106 ms, mostly to link and compile. That is 90 CPU seconds on the ten or so cores that serving leaves, so the
 [load budget](load-budget.md) spread the loads over 5 s or more, and the invoices reached 90% of their bound after 8 to 11 s.
 
-`month-end` in virtual time, with 400 workers on one machine that starts 100 processes a second, shows that nothing else is in the way (one seed each):
+`month-end` in virtual time, with 400 workers on one machine that starts 100 processes a second, shows that nothing else is in the way (one seed each, with spares outside the budget):
 
 | Workers with a spare | Loads are ordered after | 90% of the bound after |
 |---|---|---|
@@ -60,10 +60,26 @@ and one in sixteen of a machine's workers may prefetch whatever its load. Starti
 
 `/proc/stat` does not show a cgroup's CPU quota, so there a spare's start competes like any load.
 
-## What remains of the pacing
+## The loads still need pacing
 
-A load that takes a spare is neither charged to the load budget nor waits for it. The budget remains for real starts: standby loads, restarted workers, and
-`long-tail`, whose 60 loads a second use up the spares. The workers' [start permits](start-permits.md) pace no model process, and remain too.
+I first took a load with a spare out of the load budget, because it starts no process. At full size, on a quiet host, the ramp fell to 6.0 and 5.6 s, but 130 and 92 receipts were lost in the surge's first second, where 0.4.0 loses none.
+
+An assignment, an eviction and a hand-over cost a worker about 16 ms of code that has hardly run before, on its event loop and its compiler, which both rank with the critical models.
+With fifteen such workers on each CPU, the loop that also carries a worker's receipts was busy for some 200 ms, and the evicted processes, at a lower priority, took 0.5 s to exit. So nothing was gained by ordering all at once.
+
+Now a load holds the budget until its victims have exited, spare or not. The pace thus follows the machine, and workers with a spare go first, because they return the budget sooner.
+18 workers on one CPU, `month-end --scale 0.045 --tls`, one run each:
+
+| | Receipt p99 in the surge's first second | Small models' p99 then | Hand-over, after the first assignment |
+|---|---|---|---|
+| Outside the budget | 168 ms, and 9 of 160 lost | 485 ms | 0.7 to 0.8 s |
+| **Within it** | 42 ms, none lost | 90 ms | 0.1 to 0.5 s |
+
+The workers' [start permits](start-permits.md) pace no model process, and remain too.
+
+Part of those 16 ms was the loading of classes and lambdas that the ahead-of-time cache lacked, because the training run never evicted, queued, preempted or fetched from a peer. It now does.
+On 24 workers, the loops' CPU time in the surge's first second fell from 825 to 702 ms, and the compilers' from 294 to 218 ms (one run each, on a busy machine).
+The training needs a second worker, which must not record: a JVM replaces its recording's file when it starts, so three of five trainings failed at first.
 
 ## Cost
 

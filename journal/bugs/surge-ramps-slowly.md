@@ -50,7 +50,7 @@ Memory was 3% above that of 0.4.0.
 ## The cause that remained
 
 The ramp lasted as long as 360 process starts took on the cores that serving left, so every change that made a start or a request dearer lengthened it.
-A [spare process](../spare-process.md) takes the starts out of the surge. `SpareProcessTest` and `PlannerDemandTest.loadsThatTakeSpareProcessesNeedNoBudget` cover that.
+A [spare process](../spare-process.md) takes the starts out of the surge. `SpareProcessTest` and `PlannerDemandTest.loadsThatTakeSpareProcessesReturnTheBudgetWithinARound` cover that.
 
 ## Prefetching
 
