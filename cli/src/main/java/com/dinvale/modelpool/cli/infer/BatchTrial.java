@@ -28,7 +28,7 @@ final class BatchTrial {
     private static final int MAX_DISTINCT_COUNT = 8;
     private static final int MAX_BATCH_BYTES = 4 << 20;
 
-    /** A larger size is advised only if it lowers the time per request by this factor. */
+    /** A larger size is advised only if it lowers the time per request by this factor for each doubling. */
     private static final double MIN_GAIN = 1.15;
 
     /**
@@ -156,7 +156,8 @@ final class BatchTrial {
                     return new Result(false, dependence);
                 }
                 millis.put(count, timer.measureMillis(joinRequests(count), step));
-                if (MIN_GAIN * millis.lastEntry().getValue() / count < best.getValue() / best.getKey()) {
+                double minGain = count == 2 * best.getKey() ? MIN_GAIN : MIN_GAIN * MIN_GAIN;
+                if (minGain * millis.lastEntry().getValue() / count < best.getValue() / best.getKey()) {
                     best = millis.lastEntry();
                 }
             }
