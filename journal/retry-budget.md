@@ -11,8 +11,8 @@ uploads for good, after a burst of 2,000.
 | Each overload halves the savings | Eleven refusals after a worker's death would leave nothing for a gateway's pause |
 | **Served calls earn a tenth, and each overload takes 1/32 of the savings, at least one** | The savings settle at 3.2 divided by the share of overloads: all 2,000 at 0.1%, 300 at 1%, none from 9% on |
 
-An overload is `NO_CAPACITY`, `QUOTA_EXCEEDED` or `DEADLINE`, from a gateway or at the caller's own timer. A failure that its gateway marks as
-degraded does not count, because another gateway can serve it. A total overload ends duplicates within 200 calls (`RetryBudgetTest`). The
+An overload is a call that ends with `NO_CAPACITY`, `QUOTA_EXCEEDED` or `DEADLINE`, from a gateway or at the caller's own timer. The first version counted
+attempts, and left out failures that their gateway marks as degraded; but when all gateways stall, most refusals have that mark. A total overload ends duplicates within 200 calls (`RetryBudgetTest`). The
 Java client's retries of refusals follow the same rule with savings of 10.
 
 The cost: a model that is over its quota loses the calls of a gateway that dies. Their duplicates found no spare quota before either.

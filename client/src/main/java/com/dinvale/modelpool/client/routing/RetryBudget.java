@@ -18,7 +18,7 @@ final class RetryBudget {
         tokens = Math.min(INITIAL_TOKENS, maxTokens);
     }
 
-    /** Records a gateway's reply, or a deadline that has passed without one. */
+    /** Records the end of a call. */
     void recordOutcome(boolean overloaded) {
         tokens = overloaded
                 ? Math.max(0, tokens - Math.max(1, SHARE_PER_OVERLOAD * tokens))

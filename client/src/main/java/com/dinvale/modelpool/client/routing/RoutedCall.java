@@ -131,7 +131,6 @@ final class RoutedCall {
     private void checkDeadline() {
         deadlineTimer = null;
         if (getRemainingNanos() <= 0) {
-            model.recordOutcome(/* overloaded= */ true);
             endWithoutResult("no reply within " + TimeUnit.NANOSECONDS.toMillis(getTimeoutNanos()) + " ms");
         }
     }
@@ -212,7 +211,6 @@ final class RoutedCall {
             attempt.gateway.setDegraded(true);
         }
         boolean gatewayFailed = gatewayRefused || failure.degraded();
-        model.recordOutcome(!gatewayFailed && OVERLOAD_REASONS.contains(failure.reason()));
         refusingGateways.add(attempt.gateway);
         long pushbackNanos = TimeUnit.MILLISECONDS.toNanos(failure.retryAfterMillis());
         if (!attempts.isEmpty()) {
@@ -237,7 +235,7 @@ final class RoutedCall {
             endWithoutResult(
                     "an attempt was lost" + lossCause + ", and its retry was refused with " + failure.message());
         } else {
-            endWithResponse(response);
+            endWithResponse(response, failure);
         }
     }
 
@@ -278,7 +276,8 @@ final class RoutedCall {
                 THRESHOLDS.maxSilenceNanos());
     }
 
-    private void endWithResponse(GatewayResponse response) {
+    private void endWithResponse(GatewayResponse response, @Nullable Failure failure) {
+        model.recordOutcome(failure != null && OVERLOAD_REASONS.contains(failure.reason()));
         cancel();
         listener.onResponse(response);
     }
@@ -289,6 +288,7 @@ final class RoutedCall {
         }
         possiblyExecuted |= !attempts.isEmpty();
         Reason reason = possiblyExecuted || getRemainingNanos() <= 0 ? Reason.DEADLINE : Reason.NO_CAPACITY;
+        model.recordOutcome(/* overloaded= */ reason == Reason.DEADLINE);
         cancel();
         if (request.isInference()) {
             context.counters().ownReplies.increment();
@@ -407,8 +407,7 @@ final class RoutedCall {
                 }
                 handleFailure(this, response, failure);
             } else if (failure != null || !request.isInference()) {
-                model.recordOutcome(/* overloaded= */ false);
-                endWithResponse(response);
+                endWithResponse(response, failure);
             } else if (isFromIntermediary(response)) {
                 response.body().release();
                 handleLoss(this, "HTTP status " + response.headers().status() + " without a reason", true);
@@ -418,8 +417,7 @@ final class RoutedCall {
                 long latencyNanos = gateway.lastResultNanos - startClockNanos;
                 recordSample(latencyNanos);
                 model.latencies.recordResult(latencyNanos);
-                model.recordOutcome(/* overloaded= */ false);
-                endWithResponse(response);
+                endWithResponse(response, null);
             }
         }
 
