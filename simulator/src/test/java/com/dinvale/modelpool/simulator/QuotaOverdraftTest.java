@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,6 +139,60 @@ class QuotaOverdraftTest {
 
         assertThat(decisions.grantedCount).isGreaterThan(100_000);
         assertThat(decisions.deniedCount).isZero();
+    }
+
+    /** One gateway of three stalls for a quarter of the time. Callers leave it after 35 ms, until {@code avoidanceMillis} later. */
+    @ParameterizedTest
+    @CsvSource({"720, 0", "720, 2000", "720, 60000", "3600, 2000"})
+    void repeatedStallsOfOneGatewayRefuseNoCriticalRequestWithinTheQuota(int rate, int avoidanceMillis) {
+        assertThat(IntStream.range(0, 9).map(seed -> countRefusalsBesideStalls(seed, rate, avoidanceMillis)))
+                .as("refusals by seed")
+                .containsOnly(0);
+    }
+
+    private static int countRefusalsBesideStalls(int seed, int rate, int avoidanceMillis) {
+        World world = new World(seed, PlantedBug.NONE, null);
+        world.startGateways(3, MILLISECOND);
+        Operator operator = new Operator(world);
+        operator.applyPool(List.of(operator.createModel(MODEL, rate, rate / 4.0)
+                .setPriority(Priority.CRITICAL)
+                .build()));
+        world.time.advanceBy(4 * SECOND);
+        GatewayNode stalling = world.gateways.get(seed % 3);
+        List<GatewayNode> others =
+                world.gateways.stream().filter(node -> !node.equals(stalling)).toList();
+        Decisions decisions = new Decisions();
+        int stallStartMillis = -1;
+        int stallEndMillis = 0;
+        int returnMillis = 0;
+        int backlogCount = 0;
+        for (int millis = 0; millis < 40_000; millis++) {
+            if (millis > Math.max(3000, stallEndMillis) && world.drawChance(1.0 / 480)) {
+                stallStartMillis = millis;
+                stallEndMillis = millis + world.random.nextInt(20, 300);
+            }
+            stalling.setPaused(millis < stallEndMillis);
+            if (millis < stallEndMillis && millis == stallStartMillis + 35 && millis >= returnMillis) {
+                returnMillis = stallEndMillis + avoidanceMillis;
+                for (int index = 0; index < backlogCount; index++) {
+                    world.selectRandom(others).getQuotas().acquireToken(MODEL, true, new Decisions());
+                }
+            }
+            for (; millis >= stallEndMillis && backlogCount > 0; backlogCount--) {
+                stalling.getQuotas().acquireToken(MODEL, false, decisions);
+            }
+            for (int draw = 0; draw < 10; draw++) {
+                GatewayNode gateway = world.selectRandom(millis < returnMillis ? others : world.gateways);
+                boolean arrives = world.drawChance(rate / 1.2 / 10_000);
+                if (arrives && gateway.equals(stalling) && millis < stallEndMillis) {
+                    backlogCount++;
+                } else if (arrives) {
+                    gateway.getQuotas().acquireToken(MODEL, false, decisions);
+                }
+            }
+            world.time.advanceBy(MILLISECOND);
+        }
+        return decisions.deniedCount;
     }
 
     @Test

@@ -96,7 +96,9 @@ final class QuotaProtocol {
         if (loan != null) {
             return loan.borrower.isQuotaExhausted(nowNanos);
         }
-        return aggregate != null ? role == QuotaRole.AGGREGATOR && aggregate.hasAllShares() : peers.sessions.isEmpty();
+        return aggregate != null
+                ? role == QuotaRole.AGGREGATOR && aggregate.hasAllShares(nowNanos)
+                : peers.sessions.isEmpty();
     }
 
     /** Returns how long the quota is known to remain in debt. */
@@ -152,7 +154,7 @@ final class QuotaProtocol {
             startCandidacy(nowNanos);
         } else if (pending.needsTokens() && aggregate != null && role == QuotaRole.AGGREGATOR) {
             aggregate.collectShares(true, nowNanos);
-            if (aggregate.hasAllShares()) {
+            if (aggregate.hasAllShares(nowNanos)) {
                 share.chargeDebt(pending.takeDebt(), nowNanos);
                 pending.confirmDebt();
                 pending.denyWaiters(Long.MAX_VALUE);

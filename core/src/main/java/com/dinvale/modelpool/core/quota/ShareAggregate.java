@@ -58,9 +58,12 @@ final class ShareAggregate {
         demand.setPolicy(share.getPolicy());
     }
 
-    /** Whether the bucket has all that the peers can lend, so that an empty bucket means an exhausted quota. */
-    boolean hasAllShares() {
-        return loans.isPressureHigh() && !collecting;
+    /**
+     * Whether the bucket has all that the peers can lend, so that an empty bucket means an exhausted quota. A critical model
+     * goes into debt for as long as a peer owes its answer, because that peer may have stalled with a full bucket.
+     */
+    boolean hasAllShares(long nowNanos) {
+        return loans.isPressureHigh() && !collecting && !(share.isCritical() && isAwaitingLenders(nowNanos));
     }
 
     /** Counts requests that the bucket has decided, and borrows more if they leave it short. */
@@ -143,7 +146,7 @@ final class ShareAggregate {
         lastNeededNanos = nowNanos;
         recordDemand(Math.max(0, grantedCount - request.getRefundCount()) + request.getDebtCount(), nowNanos);
 
-        long emptyNanos = hasAllShares() ? bucket.getEmptyNanos(nowNanos) : 0;
+        long emptyNanos = hasAllShares(nowNanos) ? bucket.getEmptyNanos(nowNanos) : 0;
         if (emptyNanos > 0 && (grantedCount < requestedCount || bucket.getTokens(nowNanos) < 0)) {
             // The tokens that accrue meanwhile stay in the bucket, so this saves messages and loses none.
             long backoffNanos = (long) (THRESHOLDS.backoffFraction() * share.getRefillNanos());
@@ -151,7 +154,7 @@ final class ShareAggregate {
             overloadedUntilNanos = nowNanos + Math.min(backoffNanos, THRESHOLDS.tickNanos());
         }
         // More shares may arrive, so only debt is certain to keep the bucket empty for longer than a tick.
-        long repaymentNanos = hasAllShares() ? share.getRepaymentNanos(nowNanos) : 0;
+        long repaymentNanos = hasAllShares(nowNanos) ? share.getRepaymentNanos(nowNanos) : 0;
         sendReply(
                 peer,
                 request,
