@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Passes tasks from one loop to another, in order. The tasks of one iteration of the source share a queue operation and
@@ -20,6 +21,7 @@ public final class TaskPipe implements Executor {
     private final NodeLoop source;
     private final NodeLoop target;
     private final Queue<List<Runnable>> batches = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger waitingCount = new AtomicInteger();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final Runnable publishTask = this::publishBatch;
     private final Runnable drainTask = this::drainBatches;
@@ -47,8 +49,14 @@ public final class TaskPipe implements Executor {
         }
     }
 
+    /** Whether the target has more than two iterations of tasks from this pipe, so that the source should slow down. */
+    public boolean isBackedUp() {
+        return waitingCount.get() > 2 * MAX_TASKS_PER_ITERATION;
+    }
+
     private void publishBatch() {
         if (!batch.isEmpty()) {
+            waitingCount.addAndGet(batch.size());
             batches.add(batch);
             batch = new ArrayList<>(MAX_BATCH_SIZE);
             if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
@@ -74,6 +82,7 @@ public final class TaskPipe implements Executor {
                 }
             } else {
                 taskCount += tasks.size();
+                waitingCount.addAndGet(-tasks.size());
                 target.startEvent();
                 for (int index = 0; index < tasks.size(); index++) {
                     NodeLoop.runAndLogFailure(tasks.get(index));

@@ -77,9 +77,11 @@ class NodeLoopTest {
                 IntStream.range(0, 10_000).forEach(index -> flooded.execute(() -> events.add(index)));
                 flooded.execute(() -> finished.complete(0L));
                 other.execute(() -> events.add("other"));
-                source.runAtIterationEnd(() -> unblocked.complete(true));
+                source.runAtIterationEnd(() -> unblocked.complete(flooded.isBackedUp() && !other.isBackedUp()));
             });
             finished.join();
+            assertThat(unblocked).as("only the flooded pipe was backed up").isCompletedWithValue(true);
+            assertThat(flooded.isBackedUp()).isFalse();
         }
         assertThat(events.indexOf("other")).isBetween(0, 200);
         events.remove("other");

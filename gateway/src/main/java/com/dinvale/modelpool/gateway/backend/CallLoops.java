@@ -8,6 +8,10 @@ import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,7 @@ public final class CallLoops implements AutoCloseable {
     private final int loopCount;
     private final MemorySegment getrusage = Libc.findFunction("getrusage");
     private final MemorySegment usage = Arena.ofAuto().allocate(JAVA_LONG, RUSAGE_FIELD_COUNT);
+    private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
     private volatile boolean active;
 
     // Guarded by this.
@@ -55,7 +60,7 @@ public final class CallLoops implements AutoCloseable {
         this.loopCount = loopCount;
         // Linking the native call and loading the management classes would block the routing loop.
         Libc.callFunction(getrusage, RUSAGE_THREAD, usage.address(), 0, 0);
-        sampledNanos = routingLoop.getNanos();
+        sampledNanos = readMutatorNanos();
         sampledCpuNanos = routingLoop.readCpuNanos();
     }
 
@@ -75,7 +80,7 @@ public final class CallLoops implements AutoCloseable {
         if (loopCount < 2) {
             return;
         }
-        long nowNanos = routingLoop.getNanos();
+        long nowNanos = readMutatorNanos();
         long cpuNanos = routingLoop.readCpuNanos();
         if (loops != null) {
             cpuNanos += Stream.concat(loops.getCriticalLoops().stream(), loops.getBulkLoops().stream())
@@ -84,13 +89,21 @@ public final class CallLoops implements AutoCloseable {
         }
         Libc.callFunction(getrusage, RUSAGE_THREAD, usage.address(), 0, 0);
         long sleepCount = usage.getAtIndex(JAVA_LONG, VOLUNTARY_SWITCHES_INDEX);
-        double elapsedNanos = (double) (nowNanos - sampledNanos);
+        double elapsedNanos = (double) Math.max(1, nowNanos - sampledNanos);
         recordUtilization(
                 (double) (cpuNanos - sampledCpuNanos) / elapsedNanos,
                 (double) (sleepCount - sampledSleepCount) * 1e9 / elapsedNanos);
         sampledSleepCount = sleepCount;
         sampledNanos = nowNanos;
         sampledCpuNanos = cpuNanos;
+    }
+
+    /** Returns a clock that stands still during garbage collections, which take up to a third of a saturated gateway's time. */
+    private long readMutatorNanos() {
+        return routingLoop.getNanos()
+                - TimeUnit.MILLISECONDS.toNanos(collectors.stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum());
     }
 
     /** {@code cpuCount} is what the routing loop and these loops have used together; {@code sleepsPerSecond} are the former's. */

@@ -274,8 +274,8 @@ final class ClientConnection implements Executor {
             channel.config().setOption(EpollChannelOption.TCP_QUICKACK, true);
         }
         moveIfNeeded();
-        if (refusalRead || uploadRead) {
-            boolean upload = !refusalRead;
+        if (refusalRead || uploadRead || loop.toRoutingLoop.isBackedUp()) {
+            boolean upload = uploadRead && !refusalRead;
             refusalRead = false;
             uploadRead = false;
             long nowNanos = getNanos();

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.TaskPipe;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -9,6 +10,9 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * Keeps loop iterations short under a flood. Connections whose reads bring refusals or large bodies share a time budget
  * per iteration; beyond it they stop reading and resume in turn. Other connections are read in every iteration.
+ *
+ * <p>None resumes while the routing loop is behind. A backlog is cheaper in the sockets than as calls, which each garbage
+ * collection would copy.
  *
  * <p>Uploads wait in a queue of their own: one needs many reads, and must not wait for every flooding connection each time.
  */
@@ -20,6 +24,7 @@ final class ReadScheduler {
     private static final int MAX_RESUME_COUNT = 32;
 
     private final NodeLoop loop;
+    private final TaskPipe toRoutingLoop;
     private final LongAdder throttleCount;
     private final Queue<ClientConnection> throttledFloods = new ArrayDeque<>();
     private final Queue<ClientConnection> throttledUploads = new ArrayDeque<>();
@@ -30,9 +35,10 @@ final class ReadScheduler {
     private int resumeCount = 1;
     private boolean overBudget;
 
-    ReadScheduler(NodeLoop loop, LongAdder throttleCount) {
+    ReadScheduler(NodeLoop loop, TaskPipe toRoutingLoop, LongAdder throttleCount) {
         this.throttleCount = throttleCount;
         this.loop = loop;
+        this.toRoutingLoop = toRoutingLoop;
     }
 
     /** Accounts for a low-priority read of {@code connection} that ended at {@code nowNanos}. */
@@ -48,7 +54,9 @@ final class ReadScheduler {
         }
         overBudget = nowNanos - firstReadNanos > ITERATION_BUDGET_NANOS;
         // While any connection waits, each one that has had its turn goes behind it.
-        if (overBudget || (!throttled.isEmpty() && ++connection.turnReadCount >= READS_PER_TURN)) {
+        if (overBudget
+                || toRoutingLoop.isBackedUp()
+                || (!throttled.isEmpty() && ++connection.turnReadCount >= READS_PER_TURN)) {
             connection.turnReadCount = 0;
             connection.setThrottled(true);
             throttled.add(connection);
@@ -57,6 +65,12 @@ final class ReadScheduler {
     }
 
     private void endIteration() {
+        if (toRoutingLoop.isBackedUp()) {
+            resumeCount = 1;
+            timing = false;
+            loop.schedule(ITERATION_BUDGET_NANOS, endTask);
+            return;
+        }
         resumeCount = overBudget ? Math.max(1, resumeCount / 2) : Math.min(resumeCount + 1, MAX_RESUME_COUNT);
         resumeConnections(throttledFloods);
         resumeConnections(throttledUploads);
