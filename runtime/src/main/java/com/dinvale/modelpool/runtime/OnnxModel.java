@@ -137,6 +137,11 @@ final class OnnxModel implements Model {
                     pointers.address() + (long) Long.BYTES * inputs.size(),
                     outputNames.size(),
                     results.address());
+            values.adoptOutputs(results);
+            if (registration.hasExceededMemory()) {
+                // Its last operator has ended, and the conversion of its outputs would take still more memory.
+                throw new OutOfMemoryError();
+            }
             sink.writeOutputs(values.readOutputs(outputNames, results), ParameterRecords.NONE);
         } finally {
             sessions.releaseSession(session);
@@ -156,10 +161,6 @@ final class OnnxModel implements Model {
                 throw new OutOfMemoryError(e.getMessage());
             }
             throw e;
-        }
-        if (registration.hasExceededMemory()) {
-            // Its last operator has ended, and the conversion of its outputs would take still more memory.
-            throw new OutOfMemoryError();
         }
     }
 

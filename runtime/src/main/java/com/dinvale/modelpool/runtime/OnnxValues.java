@@ -47,11 +47,15 @@ final class OnnxValues implements AutoCloseable {
         return value;
     }
 
-    /** Takes ownership of the values in {@code results}. The tensors are valid until this object or its arena is closed. */
-    List<Tensor> readOutputs(List<String> names, MemorySegment results) {
-        for (int index = 0; index < names.size(); index++) {
-            adoptValue(results.getAtIndex(JAVA_LONG, index));
+    /** Takes ownership of the values in {@code results}. */
+    void adoptOutputs(MemorySegment results) {
+        for (long offset = 0; offset < results.byteSize(); offset += Long.BYTES) {
+            adoptValue(results.get(JAVA_LONG, offset));
         }
+    }
+
+    /** Follows {@link #adoptOutputs}. The tensors are valid until this object or its arena is closed. */
+    List<Tensor> readOutputs(List<String> names, MemorySegment results) {
         List<Tensor> outputs = new ArrayList<>(names.size());
         for (int index = 0; index < names.size(); index++) {
             long value = results.getAtIndex(JAVA_LONG, index);

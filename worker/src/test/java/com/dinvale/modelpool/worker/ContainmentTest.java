@@ -362,6 +362,24 @@ class ContainmentTest {
     }
 
     @Test
+    void requestThatIsStoppedInItsLastOperatorReleasesItsOutputs() throws IOException {
+        worker.loadModel(WorkerFixture.createModel("square", OnnxModels.writeWholeSquare(directory.resolve("square")))
+                .setRuntime("onnx")
+                .setMemoryBytes(96 << 20));
+        long idleBytes = readStatusBytes("RssAnon");
+
+        // Its two matrices take 122 MiB of a limit of 160, and those of the second request 48.
+        CompletableFuture<Reply> stopped = worker.sendRequest("square", createShape(4000));
+        waitUntil("the multiplication to begin", () -> readStatusBytes("RssAnon") > idleBytes + (70 << 20));
+        worker.sendRequest("square", createShape(2500)).join();
+
+        assertThat(stopped.join().message().getCompleted().getErrorMessage())
+                .isEqualTo("the request needs more than the model's memory of 96MiB");
+        Reply repeated = worker.sendRequest("square", createShape(4000)).join();
+        assertThat(repeated.outputs()).as("%s", repeated.message()).hasSize(1);
+    }
+
+    @Test
     void allowanceForInputsEndsWithThem() throws IOException {
         loadSquareModel(16 << 20);
 

@@ -37,6 +37,17 @@ final class OnnxModels {
         return writeModel(file, graph);
     }
 
+    /** Like {@link #writeSquare}, but the multiplication is the last operator, and its whole result is the output. */
+    static Path writeWholeSquare(Path file) throws IOException {
+        ByteString graph = encode(
+                1, encode(1, "shape", 2, "matrix", 4, "ConstantOfShape"),
+                1, encode(1, "matrix", 1, "matrix", 2, "square", 4, "MatMul"),
+                2, "square",
+                11, encode(1, "shape", 2, encode(1, encode(1, INT64, 2, encode(1, encode(1, 2))))),
+                12, encode(1, "square", 2, encode(1, encode(1, FLOAT))));
+        return writeModel(file, graph);
+    }
+
     /** The model multiplies {@code x} by the one float in the file {@code weightsName}. */
     static Path writeScale(Path file, String weightsName) throws IOException {
         ByteString floats = encode(1, encode(1, FLOAT));
