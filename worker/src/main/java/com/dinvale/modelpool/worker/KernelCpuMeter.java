@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads from the kernel's counters whether the worker has CPU time to spare: its CPUs are idle for longer than a
- * hypervisor steals them, its cgroup is not throttled, and its event loop is idle too. Confined to that loop.
+ * Reads from the kernel's counters whether the worker has CPU time to spare: its CPUs are idle for a part of the time,
+ * its cgroup is not throttled, and its event loop is idle too. Confined to that loop.
  */
 final class KernelCpuMeter implements CpuMeter {
     private static final String THROTTLED_PREFIX = "nr_throttled ";
@@ -35,7 +35,7 @@ final class KernelCpuMeter implements CpuMeter {
     private @Nullable Counters previous;
 
     private record Counters(
-            long nanos, BitSet cpus, long totalTicks, long spareTicks, long throttledCount, long loopBusyNanos) {}
+            long nanos, BitSet cpus, long totalTicks, long idleTicks, long throttledCount, long loopBusyNanos) {}
 
     /** {@code root} has the directories {@code proc} and {@code sys}. */
     KernelCpuMeter(Path root, Supplier<BitSet> affinity, LongSupplier clock) {
@@ -86,7 +86,7 @@ final class KernelCpuMeter implements CpuMeter {
             return 0;
         }
         return Math.min(
-                (double) (after.spareTicks - before.spareTicks)
+                (double) (after.idleTicks - before.idleTicks)
                         / (double) Math.max(1, after.totalTicks - before.totalTicks),
                 1
                         - (double) (after.loopBusyNanos - before.loopBusyNanos)
@@ -96,7 +96,7 @@ final class KernelCpuMeter implements CpuMeter {
     private Counters readCounters() throws IOException {
         BitSet cpus = affinity.get();
         long totalTicks = 0;
-        long spareTicks = 0;
+        long idleTicks = 0;
         try (BufferedReader reader = Files.newBufferedReader(root.resolve("proc/stat"), US_ASCII)) {
             // After the total, each CPU has a line: cpuN user nice system idle iowait irq softirq steal.
             reader.readLine();
@@ -106,7 +106,7 @@ final class KernelCpuMeter implements CpuMeter {
                     for (int index = 1; index <= 8; index++) {
                         long ticks = Long.parseLong(fields[index]);
                         totalTicks += ticks;
-                        spareTicks += index == 4 || index == 5 ? ticks : index == 8 ? -ticks : 0;
+                        idleTicks += index == 4 || index == 5 ? ticks : 0;
                     }
                 }
             }
@@ -119,7 +119,7 @@ final class KernelCpuMeter implements CpuMeter {
                         : 0;
             }
         }
-        return new Counters(clock.getAsLong(), cpus, totalTicks, spareTicks, throttledCount, readLoopBusyNanos());
+        return new Counters(clock.getAsLong(), cpus, totalTicks, idleTicks, throttledCount, readLoopBusyNanos());
     }
 
     /** Returns 0 on a kernel without scheduler statistics. */

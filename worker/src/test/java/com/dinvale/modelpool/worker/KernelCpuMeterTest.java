@@ -38,8 +38,8 @@ class KernelCpuMeterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"30, 0, 0, 100, 0.3", "30, 20, 0, 100, 0.1", "30, 0, 1, 100, 0", "30, 0, 0, 980, 0.02"})
-    void idleShareExcludesStolenTimeThrottlingAndABusyLoop(
+    @CsvSource({"30, 0, 0, 100, 0.3", "30, 40, 0, 100, 0.3", "30, 0, 1, 100, 0", "30, 0, 0, 980, 0.02"})
+    void idleShareExcludesThrottlingAndABusyLoop(
             int idleTicks, int stolenTicks, int throttledCount, int loopMillis, double expectedShare)
             throws IOException {
         writeFile("proc/self/cgroup", "4:memory:/other\n0::/pod/container\n");

@@ -45,7 +45,8 @@ final class CpuShortage {
         listGroups().forEach(pid -> ownCpus.or(Posix.getAffinity(pid)));
         double requestedCpus = limit.cpus() > 0 ? limit.cpus() : limit.shareOfUse() * usedCpus;
         BitSet cpus = selectLast(
-                ownCpus, limit.competition() ? countContestedCpus(ownCpus, requestedCpus) : Math.round(requestedCpus));
+                ownCpus,
+                limit.competition() ? countContestedCpus(ownCpus, usedCpus, requestedCpus) : Math.round(requestedCpus));
         double leftCpus = limit.competition() ? Math.min(requestedCpus, cpus.cardinality()) : cpus.cardinality();
         context.printProgress(String.format(
                 Locale.ROOT,
@@ -97,11 +98,15 @@ final class CpuShortage {
         return (double) ticks * MICROS_PER_TICK / (double) elapsedMicros;
     }
 
-    /** Where the victims share their CPUs with the generator, and so with every role, half of them stay uncontested. */
-    private static long countContestedCpus(BitSet ownCpus, double requestedCpus) {
-        return ownCpus.intersects(Posix.getAffinity(ProcessHandle.current().pid()))
-                ? Math.max(ownCpus.cardinality() / 2, (long) Math.ceil(requestedCpus))
-                : ownCpus.cardinality();
+    /**
+     * The victims are confined to the CPUs that they need, since on more a thread would get less than the share that is left.
+     * Where they share their CPUs with the generator, and so with every role, half of those stay uncontested.
+     */
+    private static long countContestedCpus(BitSet ownCpus, double usedCpus, double requestedCpus) {
+        boolean shared =
+                ownCpus.intersects(Posix.getAffinity(ProcessHandle.current().pid()));
+        return Math.max(
+                Math.min(ownCpus.cardinality() / (shared ? 2 : 1), (long) usedCpus), (long) Math.ceil(requestedCpus));
     }
 
     /** Returns the mean number of CPUs that the competitors got. */
