@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SecureDirectoryStream;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.util.Objects;
@@ -34,6 +35,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A gateway's policy and promise on its disk, which a thread of its own writes. The file {@code resumable} names the inode of a
  * resumable {@code policy}, so a copy of either file, such as one from a backup, is not resumable.
+ *
+ * <p>A new policy is written as {@code policy.next}, and renamed only after {@code resumable} names it. So a crash at any point
+ * leaves a resumable policy (journal/bugs/crash-during-policy-write.md).
  */
 final class PolicyStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PolicyStore.class);
@@ -42,6 +46,7 @@ final class PolicyStore implements AutoCloseable {
     private final Path directory;
     private final DirectorySync directorySync;
     private final Path policyFile;
+    private final Path nextPolicyFile;
     private final Path resumableFile;
     private final Path promiseFile;
     private final StoredPolicy initialPolicy;
@@ -73,6 +78,7 @@ final class PolicyStore implements AutoCloseable {
         this.directorySync = directorySync;
         this.directory = directory;
         policyFile = directory.resolve("policy");
+        nextPolicyFile = directory.resolve("policy.next");
         resumableFile = directory.resolve("resumable");
         promiseFile = directory.resolve("promise");
         StoredPolicy stored = readPolicy(lockDirectory());
@@ -137,12 +143,33 @@ final class PolicyStore implements AutoCloseable {
         }
     }
 
+    private void completeInterruptedWrite() {
+        try {
+            if (readResumableId() == computeFileId(nextPolicyFile)) {
+                renameNextPolicy();
+            }
+        } catch (NoSuchFileException e) {
+            LOG.debug("{} has no interrupted write", directory);
+        } catch (IOException e) {
+            LOG.warn("cannot complete the write of {}: {}", nextPolicyFile, e.toString());
+        }
+    }
+
+    private void renameNextPolicy() throws IOException {
+        Files.move(nextPolicyFile, policyFile, StandardCopyOption.ATOMIC_MOVE);
+        StateFiles.syncPath(directory);
+    }
+
+    private long readResumableId() throws IOException {
+        return StateFiles.readMessage(resumableFile, Int64Value.parser()).getValue();
+    }
+
     private StoredPolicy readPolicy(long storageId) {
+        completeInterruptedWrite();
         Policy policy = Policy.getDefaultInstance();
         try {
             policy = StateFiles.readMessage(policyFile, Policy.parser());
-            long resumableId =
-                    StateFiles.readMessage(resumableFile, Int64Value.parser()).getValue();
+            long resumableId = readResumableId();
             return new StoredPolicy(storageId, policy, storageId != 0 && resumableId == computeFileId(policyFile));
         } catch (IOException e) {
             if (!(e instanceof NoSuchFileException)) {
@@ -176,6 +203,10 @@ final class PolicyStore implements AutoCloseable {
             retry.cancel(false);
         }
         failing = !tryWrite(policy, resumable);
+        if (failing && writer.isShutdown()) {
+            // close() has interrupted the write. It is not confirmed, so the policy on the disk stays resumable.
+            return;
+        }
         deletionUnsynced &= failing;
         boolean confirmable = !failing || tryInvalidate();
         if (failing) {
@@ -191,14 +222,15 @@ final class PolicyStore implements AutoCloseable {
     private boolean tryWrite(Policy policy, boolean resumable) {
         try {
             checkDirectory();
-            StateFiles.writeMessage(policyFile, policy);
+            StateFiles.writeMessage(nextPolicyFile, policy);
             if (resumable) {
-                StateFiles.writeMessage(resumableFile, Int64Value.of(computeFileId(policyFile)));
+                StateFiles.writeMessage(resumableFile, Int64Value.of(computeFileId(nextPolicyFile)));
             }
+            renameNextPolicy();
             checkDirectory();
             return true;
         } catch (IOException e) {
-            if (!failing) {
+            if (!failing && !writer.isShutdown()) {
                 LOG.error(
                         "cannot store revision {} in {}, so a restart would lose it: {}",
                         policy.getRevision(),
@@ -254,6 +286,13 @@ final class PolicyStore implements AutoCloseable {
     @Override
     public void close() {
         writer.shutdownNow();
+        try {
+            if (!writer.awaitTermination(RETRY_SECONDS, TimeUnit.SECONDS)) {
+                LOG.warn("a write in {} has not ended within {} s", directory, RETRY_SECONDS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
         try {
             if (lockChannel != null) {
                 lockChannel.close();

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.gateway.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.StateFiles;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.lease.StoredPolicy;
 import java.io.IOException;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +63,46 @@ class PolicyStoreTest {
         assertThat(copied.policy()).isEqualTo(FIRST);
         assertThat(copied.resumable()).isFalse();
         assertThat(copied.storageId()).isNotEqualTo(storageId);
+    }
+
+    /** An interrupt ends a write at its next sync, and leaves the files as a crash at that point would. */
+    @Test
+    void interruptedWriteLeavesAResumablePolicyWithEveryConfirmedRevision() {
+        storePolicy(directory, FIRST, true);
+        long startNanos = System.nanoTime();
+        storePolicy(directory, FIRST, true);
+        long writeNanos = System.nanoTime() - startNanos;
+        AtomicLong confirmedRevision = new AtomicLong(1);
+        int stepCount = 50;
+        for (int step = 0; step < stepCount; step++) {
+            Policy policy = Policy.newBuilder().setRevision(2 + step).build();
+            try (PolicyStore store = new PolicyStore(directory)) {
+                store.storePolicy(policy, true, () -> confirmedRevision.set(policy.getRevision()));
+                LockSupport.parkNanos(writeNanos * step / stepCount);
+            }
+
+            StoredPolicy stored = readPolicy(directory);
+
+            assertThat(stored.resumable()).isTrue();
+            assertThat(stored.policy().getRevision()).isBetween(confirmedRevision.get(), policy.getRevision());
+        }
+    }
+
+    @Test
+    void crashBeforeTheRenameLeavesTheNewPolicyResumable() throws IOException {
+        long storageId = storePolicy(directory, SECOND, true).storageId();
+        Files.move(directory.resolve("policy"), directory.resolve("policy.next"));
+        StateFiles.writeMessage(directory.resolve("policy"), FIRST);
+
+        assertThat(readPolicy(directory)).isEqualTo(new StoredPolicy(storageId, SECOND, true));
+    }
+
+    @Test
+    void crashBeforeTheNewPolicyIsMarkedLeavesTheEarlierOneResumable() throws IOException {
+        long storageId = storePolicy(directory, FIRST, true).storageId();
+        StateFiles.writeMessage(directory.resolve("policy.next"), SECOND);
+
+        assertThat(readPolicy(directory)).isEqualTo(new StoredPolicy(storageId, FIRST, true));
     }
 
     @Test
