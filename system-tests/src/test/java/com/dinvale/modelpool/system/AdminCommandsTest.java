@@ -123,6 +123,8 @@ class AdminCommandsTest {
 
     @Test
     void badRequestsChangeNothing() {
+        // resetPool may have started a rollout, whose completion is a revision.
+        cluster.runCommand("rollout", "status", "triage", "--wait").requireSuccess();
         AdminClient client = cluster.getAdminClient();
         JsonNode before = client.getJson("/v1/pool");
         String absentDigest = "sha256:" + "0".repeat(64);
