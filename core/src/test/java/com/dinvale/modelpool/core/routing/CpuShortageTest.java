@@ -217,4 +217,22 @@ class CpuShortageTest {
             scheduleStall(pool, worker);
         });
     }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void goodputDoesNotFallWhenTheLoadRises(boolean burn) {
+        double bestGoodput = 0;
+        for (double load : new double[] {0.5, 1, 2, 5}) {
+            Host host = new Host(24, burn, 2);
+            host.processors.processorCount = 0.5 * (OVERHEAD_DEMAND + (burn ? COMPUTE_DEMAND : 0));
+            host.standard.rate = 0.25 * STANDARD_RATE;
+            host.bulk.rate = load * 0.5 * BULK_RATE;
+            host.pool.clock.advanceBy(8 * SECOND);
+
+            double goodput = host.bulk.getGoodput(3, 8);
+            assertThat(goodput).as("at load %s", load).isGreaterThan(0.9 * bestGoodput);
+            assertThat(host.critical.getSuccessRatio(0, 7)).isGreaterThanOrEqualTo(0.999);
+            bestGoodput = Math.max(bestGoodput, goodput);
+        }
+    }
 }
