@@ -20,7 +20,7 @@ own connection, which sends files from a blocking thread.
 HTTP/1.1 keeps Netty's decoder. It is 12% of a small request, the kernel 39%, and a parser of our own would have to repeat its
 defences against request smuggling.
 
-The goal was 2,000 lines less. Merging the servers saved about 800, and the framing added 1,200.
+The goal was 2,000 lines less, and is missed: merging the servers saved about 800, and the module `http2` has 1,350.
 
 ## Decisions in the framing
 
@@ -39,6 +39,14 @@ The goal was 2,000 lines less. Merging the servers saved about 800, and the fram
 
 `benchmarks/http/run.py`, CPU µs per request, three alternating runs, on three CPUs of a busy 32-core Xeon VM. The gateway is the front end
 alone. Later builds also have other changes of the gateway's calls and timers.
+
+| 128 B over gRPC, saturated; the builds ran one after another | Gateway | Proxy |
+|---|---|---|
+| Before | 10.3 to 11.1 | 19.2 to 19.9 |
+| The framing (two runs, with frame pointers) | 9.1 to 9.4 | 10.6 to 10.9 |
+| The cache of header blocks, and the [codecs](request-codecs.md) (the same) | 5.2 to 5.7 | 6.0 to 6.1 |
+
+The last two changes were not timed apart. The proxy runs no gRPC codec, so its gain is the cache's. In the gateway's profile HPACK had 17% and the codec 43%.
 
 | 100 KB over gRPC with TLS, one in flight; eight | First window of 64 KiB | Of 256 KiB |
 |---|---|---|

@@ -17,3 +17,18 @@ Java client's retries of refusals follow the same rule with savings of 10.
 
 The cost: a model that is over its quota loses the calls of a gateway that dies. Their duplicates found no spare quota before either.
 
+## Runs
+
+One run each, on four CPUs of a busy machine: six workers, three gateways, a critical model of 30 ms with a quota of 720/s, and a proxy.
+
+| All gateways stall for 40% of the time, at 1,400 calls/s | Duplicates of 32,800 calls | In time | `DEADLINE` |
+|---|---|---|---|
+| Before (3d35e507) | 4,243 | 76.4% | 298 |
+| Counting attempts (5423212b) | 1,389 | 75.1% | 321 |
+| Counting calls (775f683f) | 1,382 | 73.8% | 224 |
+
+The quota limits the results here, and the stalls are not caused by load, so the run shows only the bound. I expected no duplicates at all. The likely cause is that
+refusals come in bursts, and calls earn tokens between them. A negative balance would prevent that, but would leave a caller with few calls without failover for minutes.
+
+When only one gateway stalls, for a quarter of the time at 600 calls/s, three seeds had every one of about 26,900 calls in time, with 44 to 105 duplicates. One of those seeds had first shown
+[a fault of the quota](bugs/stalled-aggregator-refuses-critical.md).
