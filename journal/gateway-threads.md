@@ -59,7 +59,20 @@ The one-core gain includes the new HTTP/2 server and codecs. Another load shared
 
 Four cores give 2.1 times HAProxy's rate, not 3.2. The limit is 5.3 µs on the routing thread and 0.7 µs of young collections, which
 allows 167,000 requests/s; the goal needs 4.4 µs. That thread's profile is flat: no method has more than 7%, and hash maps have 11% together.
-A young generation of 96 MiB gave 161,000 to 175,000, but would cost every gateway 64 MiB more.
+These runs had a young generation of 32 MiB. Two runs with the present 96 MiB gave 161,000 and 175,000.
+
+## Many open calls
+
+With 30 ms of service time, two cores and an open-loop flood, thousands of calls are open. Young collections then took 30% of the time,
+promoted nearly every call, and led to full collections of 130 ms. Single runs of 4 s, beside 1,000 critical requests/s on another connection:
+
+| | Bulk results/s at 60,000 offered; at 100,000 to 200,000 | Critical requests in time |
+|---|---|---|
+| First version | 52,000; 48,000 to 51,000 | 98.4 to 99.5% |
+| No reads while the pipe to the routing thread is backed up | 55,000; 52,000 | 98.6 to 100% |
+| Also 96 MiB of young space in place of 32, for 64 MiB more memory | 60,000; 73,000 to 74,000 | 97.9% in one run, 100% in three |
+
+I expected the pipe to hold the calls, so the second row gained less than I thought. The late critical requests probably met full collections, which remain possible.
 
 ## The lean path
 

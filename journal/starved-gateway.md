@@ -16,7 +16,7 @@ drops what it cannot send within 10 ms. Each cell is one run of 4 s, and shows t
 | 45,000 | | | 6%; 20,600 | 50%; 22,000 |
 | 60,000 | 0%; 21,300 | 100%; 22,200 | 0%; 18,100 | 8%; 17,300 |
 
-Another run before the change had 72% in the last row. With the connection apart, the critical p99 was 65 to 72 ms afterwards, and 89 ms at 120,000.
+The final build, whose capacity was about 28,000, had 99.9% at 35,000 and 50% at 45,000 on shared connections. Another run before the change had 72% in the last row. With the connection apart, the critical p99 was 65 to 72 ms afterwards, and 89 ms at 120,000.
 
 ## What was done
 
@@ -26,10 +26,12 @@ Another run before the change had 72% in the last row. With the connection apart
    Elsewhere it refuses only the old ones, because a refusal costs about 40% of a result, and refusing all would leave no goodput.
 3. A critical connection reads several parts of a backlog per iteration. `ArrivalTimes` had read one part, of 10 ms or an eighth of the
    age, so the backlog grew to eight iterations: the first version refused half of the critical requests although the loop had time for them.
+4. A backlog counts as standing only once its wait has not decreased for an interval. With a fixed duration alone, a busy gateway refused
+   critical requests after a stall of 100 ms although it was catching up; I found that by reading, and `BacklogShedderTest` covers it.
 
 ## The limit
 
-On shared connections, the protection ends at about one and a half times the capacity. `ss` showed why: 3.5 MB of backlog were in the
+On shared connections, the protection ends at 1.3 to 1.5 times the capacity. `ss` showed why: 3.5 MB of backlog were in the
 sender's socket and 0.6 MB in the gateway's, where requests look young. Refusing only those above the limit gave 57 to 75% at 30,000.
 Judging by the oldest request of each iteration changed nothing. Refusing whenever reads are large would reach the rate of refusals,
 about 2.5 times the capacity, but beyond that it would serve nobody. Callers that need the protection use a connection of their own.

@@ -181,13 +181,7 @@ public final class DispatchEndpoint<P> {
                         attempt.cancelAttempt();
                     }
                 }
-                case RESULT_CREDIT -> {
-                    SessionAttempt attempt = findAttempt(
-                            message.getChannelId(), message.getResultCredit().getAttemptId());
-                    if (attempt != null) {
-                        attempt.sendHeldResult(this);
-                    }
-                }
+                case RESULT_CREDIT -> onResultCredit(message.getResultCredit().getAttemptId(), message.getChannelId());
                 case PROBE -> onProbe(message.getProbe(), message.getChannelId());
                 case POLICY_EXCERPT -> onExcerpt(message.getPolicyExcerpt());
                 default -> {}
@@ -243,6 +237,21 @@ public final class DispatchEndpoint<P> {
                 attempt = other.channelId == messageChannelId ? other.attempts.get(attemptId) : null;
             }
             return attempt;
+        }
+
+        private void onResultCredit(long attemptId, long messageChannelId) {
+            SessionAttempt attempt = findAttempt(messageChannelId, attemptId);
+            if (attempt != null) {
+                attempt.sendHeldResult(this);
+            } else {
+                // The attempt's refusal may have been lost with the link of its dispatch.
+                sendMessage(
+                        WorkerMessage.newBuilder()
+                                .setRefused(Refused.newBuilder()
+                                        .setAttemptId(attemptId)
+                                        .setCause(Refused.Cause.CANCELLED)),
+                        null);
+            }
         }
 
         private void onProbe(Probe probe, long messageChannelId) {

@@ -5,10 +5,14 @@ import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.api.proto.ResultCredit;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.core.routing.VirtualPool.Request;
 import com.dinvale.modelpool.core.routing.VirtualPool.Worker;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +109,19 @@ class ResultCreditTest {
         pool.gateways.getFirst().setPaused(true);
         pool.clock.advanceBy(5 * SECOND);
         assertThat(worker.endpoint.getRefusalCount(Refused.Cause.EXPIRED)).isEqualTo(1);
+    }
+
+    @Test
+    void creditForAnAttemptThatTheWorkerHasLostIsRefused() {
+        List<WorkerMessage> replies = new ArrayList<>();
+        worker.endpoint
+                .openSession((message, _) -> replies.add(message))
+                .onMessage(
+                        GatewayMessage.newBuilder()
+                                .setResultCredit(ResultCredit.newBuilder().setAttemptId(7))
+                                .build(),
+                        null);
+        assertThat(replies.getLast().getRefused().getAttemptId()).isEqualTo(7);
     }
 
     @Test

@@ -16,9 +16,9 @@ class BacklogShedderTest {
     }
 
     @Test
-    void backlogOfAPauseIsServed() {
+    void backlogOfAPauseIsServedAlsoIfItShrinksSlowly() {
         for (int waitMillis = 150; waitMillis >= 0; waitMillis -= 10) {
-            assertThat(readRequest(waitMillis % 20 != 0, waitMillis, (150 - waitMillis) / 5))
+            assertThat(readRequest(waitMillis % 20 != 0, waitMillis, 4L * (150 - waitMillis)))
                     .isFalse();
         }
     }
