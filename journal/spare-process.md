@@ -77,6 +77,10 @@ Now a load holds the budget until its victims have exited, spare or not. The pac
 
 The workers' [start permits](start-permits.md) pace no model process, and remain too.
 
+At full size, with 2 to 3 cores stolen from second 18 (one run), 330 of 331 loads had a spare and were assigned within 0.7 s. The surge's first second had a receipt p99 of 44 ms, the ramp took 6.4 s, and 21,017 invoices were refused.
+The replicas were ready in time, but for ten seconds afterwards the machine used 8 cores more than later. The likely cause is that a worker's first 500 requests each take about 2 ms, their compilation included, and most workers have served fewer before the surge.
+Warming a worker's own request path in idle time was not tried. The replacement of a taken spare now begins 50 ms later for each other worker of the machine, so 20 s with 400; that gain was not measured.
+
 Part of those 16 ms was the loading of classes and lambdas that the ahead-of-time cache lacked, because the training run never evicted, queued, preempted or fetched from a peer. It now does.
 On 24 workers, the loops' CPU time in the surge's first second fell from 825 to 702 ms, and the compilers' from 294 to 218 ms (one run each, on a busy machine).
 The training needs a second worker, which must not record: a JVM replaces its recording's file when it starts, so three of five trainings failed at first.

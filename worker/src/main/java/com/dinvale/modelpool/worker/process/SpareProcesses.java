@@ -30,6 +30,9 @@ final class SpareProcesses implements LoadReservations.Reclaimable {
      */
     private static final long IDLE_NANOS_PER_WORKER = 150_000_000;
 
+    /** After a spare is taken, its wait begins this much later for each other worker, whose new replicas are cold too. */
+    private static final long DELAY_NANOS_PER_WORKER = 50_000_000;
+
     /** The rest is left to replicas and other programs. */
     private static final double MAX_PROCESS_ID_SHARE = 0.95;
 
@@ -47,12 +50,15 @@ final class SpareProcesses implements LoadReservations.Reclaimable {
     /** The wait has ended during a load. */
     private boolean startDue;
 
+    private long earliestWaitNanos;
+
     /** {@code loading} tells whether a replica of the worker is not ready yet. */
     SpareProcesses(ProcessContext context, IdleTimeWait idleWait, LongSupplier launchIds, BooleanSupplier loading) {
         this.context = context;
         this.idleWait = idleWait;
         this.launchIds = launchIds;
         this.loading = loading;
+        earliestWaitNanos = context.loop().getNanos();
     }
 
     void setReadyListener(Runnable listener) {
@@ -94,6 +100,7 @@ final class SpareProcesses implements LoadReservations.Reclaimable {
                 spare.getChild().killProcess();
             }
         }
+        earliestWaitNanos = context.loop().getNanos() + (machineWorkerCount - 1) * DELAY_NANOS_PER_WORKER;
         return spare.getChild().isKilled() ? null : sparesByKind.remove(kind);
     }
 
@@ -116,7 +123,7 @@ final class SpareProcesses implements LoadReservations.Reclaimable {
         }
         if (startDue) {
             startSpare();
-        } else {
+        } else if (context.loop().getNanos() - earliestWaitNanos >= 0) {
             idleWait.startWait(ThreadLocalRandom.current().nextLong(machineWorkerCount * IDLE_NANOS_PER_WORKER), () -> {
                 startDue = true;
                 replaceSpares();
