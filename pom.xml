@@ -32,6 +32,7 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- bin/modelpool builds into a directory of its own, so that a test can call it during a build. -->
     <modelpool.target>target</modelpool.target>
+    <modelpool.testForks>1</modelpool.testForks>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.* -Xep:FutureReturnValueIgnored:OFF -Xep:UnnamedVariable:OFF</errorprone.options>
   </properties>
   <dependencyManagement>

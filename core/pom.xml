@@ -21,4 +21,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- These tests run in virtual time, and most other modules wait for them. -->
+          <forkCount>${modelpool.testForks}</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -8,9 +8,6 @@
   </parent>
   <artifactId>modelpool-system-tests</artifactId>
   <description>Tests on real processes, and architecture rules</description>
-  <properties>
-    <modelpool.systemTestForks>1</modelpool.systemTestForks>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>com.dinvale.modelpool</groupId>
@@ -38,7 +35,7 @@
           <execution>
             <id>default-test</id>
             <configuration>
-              <forkCount>${modelpool.systemTestForks}</forkCount>
+              <forkCount>${modelpool.testForks}</forkCount>
               <excludedGroups>deadlines</excludedGroups>
             </configuration>
           </execution>
