@@ -121,6 +121,15 @@ public record ClusterManifest(
                 formatVersion, adminTokenFile, caFile, store, isBootstrapped, spec, network, currentNodes);
     }
 
+    /** Returns this manifest, or throws if its namespaces are gone: the default route would lead its addresses to other hosts. */
+    public ClusterManifest requireLocalAddresses() {
+        if (network != null && !network.hasNamespaces()) {
+            throw new OperationFailedException("the cluster is not running; start it with: modelpool up --dir "
+                    + Path.of(adminTokenFile).getParent());
+        }
+        return this;
+    }
+
     public List<ClusterNode> selectNodes(NodeRole role) {
         return nodes.stream().filter(node -> node.hasRole(role)).toList();
     }

@@ -69,6 +69,10 @@ public record NamespaceNetwork(String name, int subnetIndex) {
         return NAMESPACE_DIRECTORY.resolve(namespace);
     }
 
+    boolean hasNamespaces() {
+        return Files.exists(getNamespaceFile(formatNamespace("router")));
+    }
+
     String formatNamespace(String nodeId) {
         return name + "-" + nodeId;
     }

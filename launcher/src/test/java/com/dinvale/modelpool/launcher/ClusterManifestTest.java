@@ -49,6 +49,24 @@ class ClusterManifestTest {
         assertThat(ClusterManifest.readFrom(directory)).isEqualTo(manifest);
     }
 
+    @Test
+    void addressesOfDeletedNamespacesAreRefused(@TempDir Path directory) {
+        ClusterManifest loopback = createManifest(directory, "127.0.0.1:9000");
+        ClusterManifest stopped = new ClusterManifest(
+                loopback.formatVersion(),
+                loopback.adminTokenFile(),
+                null,
+                loopback.store(),
+                true,
+                loopback.spec(),
+                new NamespaceNetwork("modelpool-deleted", 0),
+                loopback.nodes());
+
+        assertThat(loopback.requireLocalAddresses()).isEqualTo(loopback);
+        assertThatThrownBy(stopped::requireLocalAddresses)
+                .hasMessage("the cluster is not running; start it with: modelpool up --dir " + directory);
+    }
+
     private static ClusterManifest createManifest(Path directory, String address) {
         ClusterNode store = new ClusterNode(
                 "store-0",

@@ -66,7 +66,7 @@ public class StoreOptions {
     ArtifactStore openStore(ClusterOptions cluster, StoreGrant.Access access) {
         ClusterManifest manifest = cluster.findManifest();
         if (url == null && manifest != null) {
-            url = manifest.store();
+            url = manifest.requireLocalAddresses().store();
         } else if (url == null) {
             JsonNode fields = cluster.createAdminClient().getJson("/v1/store");
             url = fields.path("url").stringValue();

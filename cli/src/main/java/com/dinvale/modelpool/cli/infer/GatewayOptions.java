@@ -32,7 +32,9 @@ final class GatewayOptions {
         ModelPoolClient.Builder builder = ModelPoolClient.builder(
                 gateways != null
                         ? gateways
-                        : cluster.requireManifest("--gateway-addresses").getGatewayAddresses());
+                        : cluster.requireManifest("--gateway-addresses")
+                                .requireLocalAddresses()
+                                .getGatewayAddresses());
         builder.setWarmupLimit(Duration.ZERO).setDiscovery(false);
         Path authorityFile = cluster.findAuthorityFile();
         if (authorityFile != null) {

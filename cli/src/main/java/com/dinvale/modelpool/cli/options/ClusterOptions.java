@@ -65,7 +65,7 @@ public final class ClusterOptions {
     public AdminClient createAdminClient() {
         List<Address> addresses = controllers != null
                 ? controllers
-                : requireManifest("--controllers").getControllerAddresses();
+                : requireManifest("--controllers").requireLocalAddresses().getControllerAddresses();
         addresses.forEach(ClusterOptions::checkUrlHost);
         return new AdminClient(addresses, readToken(), findAuthorityFile());
     }
