@@ -271,6 +271,11 @@ final class SimulatedWorker {
             private boolean stopped;
 
             @Override
+            public int getSlotsPerBatch() {
+                return Math.max(1, model.getThreads());
+            }
+
+            @Override
             public void startProcess() {
                 if (pool.startRate > 0 && !takesSpare) {
                     pool.startingCount++;
