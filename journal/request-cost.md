@@ -26,6 +26,8 @@ methods and pages that a wake-up touches, so I removed layers instead of tuning 
 | C2, and so the SHA-256 intrinsic, for synthetic models of every size | Model 454 to 348 |
 | No C1 profiles in synthetic models | Model 348 to 263 |
 
+The intrinsic is compiled after 2 MiB of inputs. After 128 KiB, 300 new replicas would each run C2 in the first seconds of a surge, to gain 20 µs per request.
+
 A thread that blocks in `read` on a Unix stream socket is also woken when the peer consumes its last reply, because readers
 and writers share one wait queue. Slot threads made 3.3 context switches per request in a small `month-end-tight-cpu`. They now wait in `poll`, whose wake-ups are
 filtered by event. That, the cached slot counts of `SlotScheduler` and the shortcut of `ProcessThrottle` were not measured by themselves.
@@ -55,8 +57,10 @@ A slot waited for a round trip through the worker's loop between two requests, a
 | **Hand over the queued short requests as one batch, and run them one by one** | The scheduler, the gateways' queue depth and the handling of crashed or overrunning batches exist already for `batching` |
 
 With sequences, `mlp` went from 3.45 to 2.3 times its in-process CPU time, and the worker's part from 80 to 33 µs. The length follows the
-measured cost, up to 2 ms, so a model of 1 ms or more never has one. I sent six requests of 1.5 s among 10,000 short ones to a
-program with two slots and a deadline of 1 s. No short request failed: the gateway broke up the overrunning batches.
+measured cost, up to 2 ms, so a model of more than 1 ms never has one.
+
+I first left slow members to the gateway, which breaks up an overrunning batch, and my trial with a deadline of 1 s showed no failure. That was wrong for shorter
+timeouts and for memory; [the bug's file](bugs/sequence-shares-fate.md) has the split that a sequence needs.
 
 ### Inlining
 
@@ -90,3 +94,32 @@ Together these took it from about 960 µs to 85 µs per request; they were not m
 A program's threads may work for any of its requests, so `ProgramMeter` divides their CPU time and their time in run queues by the slot time of the last
 100 ms, and each request gets those shares. Reading every thread's counters for each request would cost as much as the listing did. Threads that only wait for one
 another keep their slots busy, so their waits leave no remainder and cause no pressure.
+
+## Results
+
+`request_cost.py`, one run for each rate on busy CPUs, in µs per request for each third of 60 s. The compilers' time is in parentheses.
+
+| Requests/s per worker | | 0.4.0 | 8f1fcdb |
+|---|---|---|---|
+| 140 | Worker | 620 (139), 532 (17), 520 (26) | 501 (125), 408 (25), 399 (15) |
+| | Model processes | 542 (100), 428 (5), 408 (0) | 307 (106), 191 (2), 188 (1) |
+| 25 | Worker | 1,593 (710), 958 (131), 886 (91) | 1,438 (675), 788 (149), 723 (40) |
+| | Model processes | 813 (285), 656 (134), 581 (88) | 597 (299), 403 (151), 321 (91) |
+
+Real models without `batching`, over gRPC with a gateway on one CPU and a worker on two, before the split existed. Each figure is the median of three to five
+intervals. The first run shared its CPUs with a build; the second is at e9252f1 on a quieter machine. The other changes of the gateway count in these too.
+
+| CPU time over in-process | 0.4.0 | Two runs | Goal | Gateway + worker + model process in the second run, µs; in-process |
+|---|---|---|---|---|
+| `mlp` | 3.8 | 2.10, 1.81 | 1.7 | 25 + 18 + 93; 74 |
+| `trees` | 3.8 | 1.81, 1.91 | 1.7 | 37 + 23 + 146; 108 |
+| `python` | 10.6 | 3.60 (12 in flight, first seconds), 2.15 (64 in flight) | 1.6 | 48 + 30 + 57, and 227 in the program; 169 |
+| `minilm` | 1.25 | 1.18, 1.13 | 1.08 | 1,350 + 263 + 12,836; 12,793 |
+| `image` | 1.45 | 1.26, 1.28 | 1.15 | 2,535 + 802 + 17,275; 14,525 to 16,364 |
+
+No goal for CPU time is met. At 200 requests/s, `mlp` took 0.73 and 0.48 ms longer than in-process at the median; the goal is 0.7.
+
+- For `python`, the program alone takes 1.3 times the function, for HTTP and JSON. It served 4,400 to 5,200 requests/s on three CPUs. Ray Serve, which batches, served 6,250 on three
+  CPUs in another run, at 2.9 times in-process. Twice its rate would leave 240 µs for the whole request, which is about the program's own time.
+- For `minilm` and `image`, the model process costs 0 to 3% more than a minimal C++ server does (13,100 and 16,800 µs). The rest is the gateway and the worker at 110 to 160
+  requests/s, on cold caches. In the second run the gateway was also still warming up; it took 430 and 1,250 to 1,550 µs otherwise.

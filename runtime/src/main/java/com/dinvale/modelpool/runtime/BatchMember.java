@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchMember implements Model.OutputSink {
     private final ByteBuffer input;
     private final Model.OutputSink sink;
+    private final BooleanSupplier startPermit;
     private @Nullable TensorBatch request;
     private @Nullable Throwable error;
 
@@ -24,6 +27,12 @@ final class BatchMember implements Model.OutputSink {
     private @Nullable List<Long> checksums;
 
     BatchMember(ByteBuffer input, Model.OutputSink sink) {
+        this(input, sink, () -> true);
+    }
+
+    /** {@code startPermit} is asked before each run alone, and refuses it if the batch has given this request up. */
+    BatchMember(ByteBuffer input, Model.OutputSink sink, BooleanSupplier startPermit) {
+        this.startPermit = startPermit;
         this.input = input;
         this.sink = sink;
     }
@@ -54,6 +63,9 @@ final class BatchMember implements Model.OutputSink {
     void runAlone(Model model, RequestControl control, Model.OutputSink observer) {
         try {
             control.throwIfCancelled();
+            if (!startPermit.getAsBoolean()) {
+                throw new CancellationException("the batch was split");
+            }
             model.runInference(getRequest(), control, observer);
         } catch (RuntimeException | LinkageError | OutOfMemoryError e) {
             error = e;

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A model process's blocking end of one {@link ModelProtocol} connection, confined to one thread except for {@link #sendDetail}. */
+/** A model process's blocking end of one {@link ModelProtocol} connection, confined to one thread except for {@link #sendDetail} and {@link #sendSplit}. */
 final class ModelChannel implements AutoCloseable {
     /** Only the pages that frames have used are resident. */
     private static final int BUFFER_BYTES = 128 << 10;
@@ -124,7 +124,7 @@ final class ModelChannel implements AutoCloseable {
     }
 
     /** Returns a buffer whose position is that of the body. */
-    private ByteBuffer startFrame(int index, byte kind, int bodyBytes) {
+    private synchronized ByteBuffer startFrame(int index, byte kind, int bodyBytes) {
         int frameBytes = ModelProtocol.REPLY_PREFIX_BYTES + bodyBytes;
         Reply reply;
         if (frameBytes <= BUFFER_BYTES - outputEnd) {
@@ -174,17 +174,44 @@ final class ModelChannel implements AutoCloseable {
         return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)).getBytes(UTF_8);
     }
 
-    synchronized void sendDetail(String detail) throws IOException {
-        byte[] body = encodeText(detail);
+    void sendDetail(String detail) throws IOException {
+        sendFrame(ModelProtocol.DETAIL, encodeText(detail));
+    }
+
+    private synchronized void sendFrame(byte kind, byte[] body) throws IOException {
         try (NativeBlock frame = new NativeBlock(ModelProtocol.REPLY_PREFIX_BYTES + body.length)) {
-            frame.bytes
-                    .putInt(body.length)
-                    .put(ModelProtocol.DETAIL)
-                    .putLong(0)
-                    .putLong(0)
-                    .put(body);
+            frame.bytes.putInt(body.length).put(kind).putLong(0).putLong(0).put(body);
             socket.sendBytes(frame.address, frame.bytes.position());
         }
+    }
+
+    /** Sends the first {@code finishedCount} replies, which are final, while request {@code keptIndex} is running. */
+    synchronized void sendSplit(int finishedCount, int keptIndex) throws IOException {
+        for (int index = 0; index < finishedCount; index++) {
+            Reply reply = Objects.requireNonNull(replies[index], "a request has no outcome");
+            socket.sendBytes(reply.block.address + reply.offset, reply.byteCount);
+        }
+        sendFrame(
+                ModelProtocol.SPLIT,
+                ByteBuffer.allocate(Integer.BYTES).putInt(keptIndex).array());
+    }
+
+    boolean holdsLargeReply() {
+        return largeFrames.size() > (largeInputBytes > 0 ? 1 : 0);
+    }
+
+    /** Must follow a split, and precede the reply to the request that it has kept. */
+    void freeLargeReplies() {
+        while (holdsLargeReply()) {
+            largeFrames.removeLast().close();
+        }
+    }
+
+    /** Discards the replies to all requests but {@code keptIndex}. */
+    synchronized void retainReply(int keptIndex) {
+        replies[0] = replies[keptIndex];
+        Arrays.fill(replies, 1, replyCount, null);
+        replyCount = 1;
     }
 
     void setResultReply(int index, List<Tensor> outputs, byte[] parameterRecords) {

@@ -78,6 +78,7 @@ public final class ModelMain {
             case ModelProtocol.PROBE -> serveProbe(channel, body);
             case ModelProtocol.ADD_THREAD -> startRequestThread();
             case ModelProtocol.CANCEL -> findControl(body).cancelRequest(body.getLong());
+            case ModelProtocol.SPLIT -> findControl(body).splitBatch(body.getLong());
             case ModelProtocol.SUSPEND -> findControl(body).setSuspended(body.getLong(), true);
             case ModelProtocol.RESUME -> findControl(body).setSuspended(body.getLong(), false);
             default -> throw new IllegalStateException("a control frame has kind " + frame.kind());

@@ -101,6 +101,13 @@ public final class ModelProtocol {
     /** From the process: it lacks the memory for the frame of a batch. */
     public static final byte BATCH_TOO_LARGE = 17;
 
+    /**
+     * To the process: the id of a batch whose requests run one after another, and which is overdue. It should give up all
+     * but the running one. From the process, on the batch's connection and after the results of some first requests: the
+     * 4-byte index of the one request whose reply still follows.
+     */
+    public static final byte SPLIT = 18;
+
     /** How a request is kept from using a slot that it has lost. */
     public enum Suspension {
         /** It computes on its thread. The worker stops the process, or moves the thread to another slot's CPU. */

@@ -17,6 +17,7 @@ final class RequestControl {
     private volatile boolean cancelled;
     private @Nullable Runnable cancelHandler;
     private @Nullable Consumer<Boolean> suspensionHandler;
+    private @Nullable Runnable splitHandler;
     private boolean begun;
     private boolean suspended;
     private boolean timed;
@@ -61,6 +62,18 @@ final class RequestControl {
             }
             LockSupport.unpark(thread);
         }
+    }
+
+    /** Has no effect unless batch {@code number} is running. */
+    synchronized void splitBatch(long number) {
+        if (number == sequence && begun && splitHandler != null) {
+            splitHandler.run();
+        }
+    }
+
+    /** {@code handler} runs on the control thread, with the lock of this object. */
+    synchronized void setSplitHandler(Runnable handler) {
+        splitHandler = handler;
     }
 
     /** Stops or restarts the request's timer. */

@@ -5,15 +5,25 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** Serves the batches that the worker sends to one thread, and is confined to that thread. */
+/** Serves the batches that the worker sends to one thread, and is confined to that thread except for a split. */
 final class RequestLoop {
     private final ModelChannel channel;
     private final RequestControl control;
     private final RequestMeter meter;
     private final Supplier<BatchRunner> runnerSupplier;
     private final List<BatchMember> members = new ArrayList<>();
+
+    /** The request of the batch that has started last, or -1. This and the next two are guarded by the control's lock. */
+    private int runningIndex = -1;
+
+    /** Whether the batch has given up all other requests. */
+    private boolean split;
+
+    private long startEvictionCount;
+    private boolean joins;
 
     /** {@code runnerSupplier} is called only once a batch has arrived. */
     RequestLoop(
@@ -22,6 +32,7 @@ final class RequestLoop {
         this.control = control;
         this.meter = meter;
         this.runnerSupplier = runnerSupplier;
+        control.setSplitHandler(this::splitBatch);
     }
 
     /** Ends with an {@link IOException} when the worker closes the connection. */
@@ -44,31 +55,81 @@ final class RequestLoop {
         meter.startBatch(runner.getModel().getSuspension());
         control.beginRequest(
                 number, body.getInt(), runner.getModel().getSuspension() != ModelProtocol.Suspension.SIGNAL);
-        boolean joins = body.getInt() != 0;
+        joins = body.getInt() != 0;
         int memberCount = body.getInt();
         int offset = body.position() + memberCount * Integer.BYTES;
         for (int index = 0; index < memberCount; index++) {
             int inputBytes = body.getInt();
-            members.add(new BatchMember(body.slice(offset, inputBytes), new ReplySink(index)));
+            Position position = new Position(index);
+            members.add(new BatchMember(body.slice(offset, inputBytes), position, position));
             offset += inputBytes;
         }
+        startEvictionCount = runner.getEvictionCount();
         runner.runBatch(members, joins, control);
+        int keptIndex;
+        synchronized (control) {
+            keptIndex = split ? runningIndex : -1;
+            runningIndex = -1;
+            split = false;
+        }
         for (int index = 0; index < memberCount; index++) {
             Throwable error = members.get(index).getError();
             if (error != null) {
                 channel.setErrorReply(index, error);
             }
         }
+        if (keptIndex >= 0) {
+            channel.retainReply(keptIndex);
+        }
         members.clear();
         meter.finishBatch(runner.getModel().getDelegatedShares());
         channel.sendReplies(meter.getCpuNanos(), meter.getBlockedNanos());
     }
 
-    private final class ReplySink implements Model.OutputSink {
+    /** Keeps a slow request from holding up the others of its sequence. Any thread may call this, with the control's lock. */
+    private void splitBatch() {
+        if (runningIndex < 0 || split) {
+            return;
+        }
+        split = true;
+        BatchRunner runner = runnerSupplier.get();
+        runner.exitIfArchiveChanged();
+        // The frame of an error does not exist yet, and a result that an eviction makes suspect must be computed again.
+        int finishedCount = 0;
+        while (finishedCount < runningIndex
+                && members.get(finishedCount).getError() == null
+                && runner.getEvictionCount() == startEvictionCount) {
+            finishedCount++;
+        }
+        try {
+            channel.sendSplit(finishedCount, runningIndex);
+        } catch (IOException expected) {
+            // The worker has closed the connection.
+        }
+    }
+
+    /** Connects the request at one index of the batch to this loop. */
+    private final class Position implements Model.OutputSink, BooleanSupplier {
         private final int index;
 
-        ReplySink(int index) {
+        Position(int index) {
             this.index = index;
+        }
+
+        /** Returns whether the request may start. */
+        @Override
+        public boolean getAsBoolean() {
+            synchronized (control) {
+                if (!split) {
+                    runningIndex = index;
+                    if (!joins && members.size() > 1 && channel.holdsLargeReply()) {
+                        // Each request must have the memory that it would have alone.
+                        splitBatch();
+                        channel.freeLargeReplies();
+                    }
+                }
+                return runningIndex == index;
+            }
         }
 
         @Override

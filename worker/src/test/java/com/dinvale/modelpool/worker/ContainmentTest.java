@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -267,6 +268,22 @@ class ContainmentTest {
                     .isEqualTo("the request needs more than the model's memory of 32MiB");
             assertThat(sendRowLoop(10).join().outputs()).hasSize(1);
         }
+    }
+
+    @Test
+    void largeResultEndsItsSequenceBeforeTheNextNeedsMemory() throws IOException {
+        worker.loadModel(WorkerFixture.createModel("zeros", OnnxModels.writeZeros(directory.resolve("zeros")))
+                .setRuntime("onnx")
+                .setMemoryBytes(64 << 20));
+        ByteBuffer elementCount = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        Tensor shape = new Tensor("shape", DataType.INT64, new long[] {1}, elementCount.putLong(0, 8 << 20));
+
+        var outcomes = worker.runBatch(Collections.nCopies(8, shape), () -> {});
+
+        // The timeout may split the sequence during its first request.
+        assertThat(outcomes).containsKey(0).hasSizeLessThanOrEqualTo(2);
+        assertThat(outcomes.values()).allMatch(outcome -> outcome.status() == Completed.Status.OK);
+        outcomes.values().forEach(outcome -> outcome.output().release());
     }
 
     @Test

@@ -26,6 +26,7 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -111,9 +112,18 @@ class ModelProcessTest {
                 .mapToObj(index -> Tensor.createBytes(index == 1 ? "other" : "input", new byte[inputBytes + index]))
                 .toList();
 
-        List<RequestOutcome<ByteBuf>> outcomes = worker.runBatch(inputs);
+        List<RequestOutcome<ByteBuf>> outcomes = new ArrayList<>(Collections.nCopies(requestCount, null));
 
-        assertThat(outcomes).hasSize(requestCount);
+        // What a split gives up is sent again, as a gateway would.
+        while (outcomes.contains(null)) {
+            List<Integer> indexes = IntStream.range(0, requestCount)
+                    .filter(index -> outcomes.get(index) == null)
+                    .boxed()
+                    .toList();
+            worker.runBatch(indexes.stream().map(inputs::get).toList(), () -> {})
+                    .forEach((position, outcome) -> outcomes.set(indexes.get(position), outcome));
+        }
+
         assertThat(outcomes.get(1).status()).isEqualTo(Completed.Status.INVALID_INPUT);
         for (int index = 0; index < requestCount; index += index == 0 ? 2 : 1) {
             MessageDigest expected = Digests.createSha256();

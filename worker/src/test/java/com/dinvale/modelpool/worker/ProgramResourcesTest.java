@@ -3,6 +3,7 @@ package com.dinvale.modelpool.worker;
 import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.proto.Completed;
@@ -19,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -229,6 +231,25 @@ class ProgramResourcesTest extends ProgramFixture {
         waitUntil("a peak", () -> worker.getPeakMemoryBytes("model") > 0);
 
         assertThat(worker.getPeakMemoryBytes("model")).isGreaterThanOrEqualTo(expectedMib << 20);
+    }
+
+    private static Tensor createCommand(String command) {
+        return Tensor.createBytes("BYTES", command.getBytes(UTF_8));
+    }
+
+    @Test
+    void slowRequestOfASequenceContinuesAloneAndNoneRunsTwice() throws IOException {
+        loadProgram("");
+        Path splitFile = directory.resolve("run/1/home/split");
+        String slowCommand = "echo slow >> ~/log; until [ -e ~/split ]; do sleep 0.01; done";
+
+        var outcomes = worker.runBatch(
+                List.of(createCommand(slowCommand), createCommand("echo next >> ~/log")),
+                () -> assertThatNoException().isThrownBy(() -> Files.createFile(splitFile)));
+
+        assertThat(outcomes).containsOnlyKeys(0);
+        assertThat(outcomes.get(0).status()).isEqualTo(Completed.Status.OK);
+        assertThat(runCommand("cat ~/log")).isEqualTo("slow\n");
     }
 
     @Test

@@ -12,6 +12,7 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.Probe;
+import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
@@ -24,6 +25,8 @@ import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
+import com.dinvale.modelpool.core.slots.ExecutionTime;
+import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.worker.process.ArtifactImage;
@@ -51,6 +54,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** A worker core with real model processes. The caller is its leader and its gateway; a digest is a file's path. */
 final class WorkerFixture implements AutoCloseable {
@@ -70,6 +74,7 @@ final class WorkerFixture implements AutoCloseable {
     private final WorkerCore<ByteBuf> core;
     private final DispatchEndpoint<ByteBuf>.Session session;
     private final Map<Long, CompletableFuture<Reply>> replies = new HashMap<>();
+    private final Map<Long, Runnable> redispatches = new HashMap<>();
     private final Policy.Builder policy = Policy.newBuilder();
     private long sequence;
     private ModelProcess lastProcess;
@@ -158,6 +163,13 @@ final class WorkerFixture implements AutoCloseable {
             parameters = ParameterRecords.decodeParameters(batch.parameterRecords());
             payload.release();
         }
+        Refused refused = message.getRefused();
+        if (refused.getCause() == Refused.Cause.BUSY && refused.getRunNanos() > 0) {
+            // As a gateway does for a request that a split has given up.
+            loop.execute(redispatches.get(refused.getAttemptId()));
+            return;
+        }
+        redispatches.remove(message.getCompleted().getAttemptId() + refused.getAttemptId());
         // The ids of the absent bodies are 0.
         CompletableFuture<Reply> reply = replies.remove(message.getCompleted().getAttemptId()
                 + message.getRefused().getAttemptId()
@@ -312,7 +324,8 @@ final class WorkerFixture implements AutoCloseable {
                                 .setDigest(getDigest(name))
                                 .setStopNanos(loop.getNanos() + timeout.toNanos())
                                 .setDeadlineNanos(loop.getNanos() + TIMEOUT.toNanos())),
-                lastInput);
+                lastInput,
+                () -> encodeInputs(trailer, inputs));
     }
 
     private static ByteBuf encodeInputs(byte[] trailer, Tensor... inputs) {
@@ -322,14 +335,35 @@ final class WorkerFixture implements AutoCloseable {
     }
 
     /** Passes a batch straight to the process of the last load, with one request for each of {@code inputs}. */
-    List<RequestOutcome<ByteBuf>> runBatch(List<Tensor> inputs) {
-        CompletableFuture<List<RequestOutcome<ByteBuf>>> completed = new CompletableFuture<>();
+    private void startBatch(List<Tensor> inputs, ReplicaExecutor.Completion<ByteBuf> completion) {
         loop.execute(() -> lastProcess.execute(
                 BitSet.valueOf(new long[] {1}),
                 inputs.stream()
                         .map(input -> encodeInputs(ParameterRecords.NONE, input))
                         .toList(),
-                (outcomes, _) -> completed.complete(outcomes)));
+                completion));
+    }
+
+    /** Returns the outcomes by index, without those of the requests that a split has given up. */
+    Map<Integer, RequestOutcome<ByteBuf>> runBatch(List<Tensor> inputs, Runnable splitListener) {
+        CompletableFuture<Map<Integer, RequestOutcome<ByteBuf>>> completed = new CompletableFuture<>();
+        startBatch(inputs, new ReplicaExecutor.Completion<>() {
+            private final Map<Integer, RequestOutcome<ByteBuf>> outcomesByIndex = new HashMap<>();
+            private int nextIndex;
+
+            @Override
+            public void split(List<RequestOutcome<ByteBuf>> finished, int keptIndex) {
+                finished.forEach(outcome -> outcomesByIndex.put(nextIndex++, outcome));
+                nextIndex = keptIndex;
+                splitListener.run();
+            }
+
+            @Override
+            public void complete(List<RequestOutcome<ByteBuf>> outcomes, ExecutionTime time) {
+                outcomes.forEach(outcome -> outcomesByIndex.put(nextIndex++, outcome));
+                completed.complete(outcomesByIndex);
+            }
+        });
         return completed.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
     }
 
@@ -361,14 +395,18 @@ final class WorkerFixture implements AutoCloseable {
                                 .setAttemptId(attemptId)
                                 .setModel(name)
                                 .setDigest(getDigest(name))),
-                null);
+                null,
+                () -> null);
     }
 
-    private CompletableFuture<Reply> sendMessage(LongFunction<GatewayMessage.Builder> message, ByteBuf payload) {
+    private CompletableFuture<Reply> sendMessage(
+            LongFunction<GatewayMessage.Builder> message, ByteBuf payload, Supplier<ByteBuf> nextPayload) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         loop.execute(() -> {
             replies.put(++sequence, reply);
-            session.onMessage(message.apply(sequence).build(), payload);
+            GatewayMessage built = message.apply(sequence).build();
+            redispatches.put(sequence, () -> session.onMessage(built, nextPayload.get()));
+            session.onMessage(built, payload);
         });
         return reply.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }

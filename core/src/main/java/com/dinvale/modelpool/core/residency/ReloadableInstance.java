@@ -9,6 +9,8 @@ import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.core.residency.ReplicaHost.Events;
 import com.dinvale.modelpool.core.residency.ReplicaHost.Instance;
+import com.dinvale.modelpool.core.slots.ExecutionTime;
+import com.dinvale.modelpool.core.slots.RequestOutcome;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -104,9 +106,17 @@ final class ReloadableInstance<P> implements Instance<P> {
     public Execution execute(BitSet slotIndexes, List<P> inputs, Completion<P> completion) {
         HostedProcess process = active;
         process.pendingCount++;
-        return process.instance.execute(slotIndexes, inputs, (outcomes, time) -> {
-            completion.complete(outcomes, time);
-            process.finishRequest();
+        return process.instance.execute(slotIndexes, inputs, new Completion<>() {
+            @Override
+            public void complete(List<RequestOutcome<P>> outcomes, ExecutionTime time) {
+                completion.complete(outcomes, time);
+                process.finishRequest();
+            }
+
+            @Override
+            public void split(List<RequestOutcome<P>> finished, int keptIndex) {
+                completion.split(finished, keptIndex);
+            }
         });
     }
 

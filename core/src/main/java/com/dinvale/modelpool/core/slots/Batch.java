@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.slots;
 
+import com.dinvale.modelpool.api.proto.Refused;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.List;
 final class Batch<P> implements ReplicaExecutor.Completion<P> {
     final SlotReplica<P> replica;
 
-    /** In the order of their inputs. Cancelled attempts stay until the batch ends. */
+    /** In the order of their inputs. Cancelled attempts stay until the batch ends or is split. */
     final List<Attempt<P>> attempts;
 
     final int slotCount;
@@ -43,6 +44,25 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
     @Override
     public void complete(List<RequestOutcome<P>> outcomes, ExecutionTime time) {
         listener.onCompleted(this, outcomes, time);
+    }
+
+    @Override
+    public void split(List<RequestOutcome<P>> finished, int keptIndex) {
+        boolean wasCancelled = isCancelled();
+        for (int index = 0; index < attempts.size(); index++) {
+            Attempt<P> attempt = attempts.get(index);
+            if (index < finished.size()) {
+                attempt.complete(finished.get(index), ExecutionTime.NONE);
+            } else if (index != keptIndex && !attempt.stopped) {
+                // Its gateway dispatches it again, to whichever slot is free.
+                attempt.stopped = true;
+                attempt.refuse(Refused.Cause.BUSY, 0);
+            }
+        }
+        attempts.retainAll(List.of(attempts.get(keptIndex)));
+        if (!wasCancelled) {
+            cancelIfUnneeded();
+        }
     }
 
     boolean isRunning() {

@@ -68,5 +68,13 @@ public interface ReplicaExecutor<P> {
     interface Completion<P> {
         /** {@code outcomes} has one element for each input, in the same order. Takes ownership of their outputs. */
         void complete(List<RequestOutcome<P>> outcomes, ExecutionTime time);
+
+        /**
+         * The batch consists from now on only of its request {@code keptIndex}. {@code finished} has the outcomes of some
+         * requests before that one, from the first. The remaining requests will have none.
+         */
+        default void split(List<RequestOutcome<P>> finished, int keptIndex) {
+            throw new UnsupportedOperationException("this batch cannot be split");
+        }
     }
 }

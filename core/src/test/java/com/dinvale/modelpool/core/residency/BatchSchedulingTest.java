@@ -9,6 +9,8 @@ import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The slot scheduler with batches of several requests, and with batches on several slots. */
 class BatchSchedulingTest {
@@ -44,6 +46,27 @@ class BatchSchedulingTest {
 
         assertThat(worker.batches).containsExactly(ids.subList(0, 1), ids.subList(1, 5), ids.subList(5, 7));
         assertThat(ids).map(worker::getOutcome).containsOnly("OK");
+        assertThat(worker.unreleasedPayloads).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, OK BUSY PENDING BUSY CANCELLED, 1", "2, OK BUSY CANCELLED BUSY BUSY, 0"})
+    void splitAnswersAllRequestsButTheRunningOne(int cancelledIndex, String expectedOutcomes, int expectedBusyCount) {
+        FakeWorker worker = new FakeWorker(1, 2, 2);
+        FakeWorker.FakeProcess process = loadModel(worker, "model", 0, 0, 10);
+        process.maxBatchSize = 8;
+        worker.sendDispatch("model");
+        List<Long> ids = sendDispatches(worker, "model", 5);
+        worker.clock.advanceBy(12 * MILLI);
+        worker.sendCancel(ids.get(cancelledIndex));
+
+        process.splitLastBatch(1, 2);
+        worker.clock.advanceBy(MILLI);
+
+        assertThat(ids).map(worker::getOutcome).containsExactly(expectedOutcomes.split(" "));
+        assertThat(process.executions).filteredOn(each -> !each.hasEnded()).hasSize(expectedBusyCount);
+        worker.clock.advanceBy(10 * MILLI);
+        assertThat(ids).map(worker::getOutcome).doesNotContain("PENDING");
         assertThat(worker.unreleasedPayloads).isEmpty();
     }
 

@@ -308,6 +308,9 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
         /** The part of each batch's time that is reported as a wait for a CPU. */
         long cpuWaitNanos;
 
+        private List<Long> lastInputs = List.of();
+        private Completion<Long> lastCompletion;
+
         boolean ignoresCancellation;
         boolean failsToExecute;
         boolean live;
@@ -354,12 +357,15 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
                 throw new AssertionError(model + " has a batch of " + inputs.size() + " requests");
             }
             batches.add(inputs);
+            List<Long> heldInputs = new ArrayList<>(inputs);
+            lastInputs = heldInputs;
+            lastCompletion = completion;
             inputs.forEach(input -> starts.add(new Start(input, model, slotIndexes.nextSetBit(0), clock.getNanos())));
             onStart.run();
             TimedExecution execution = new TimedExecution(clock, slotIndexes, serviceNanos, time -> {
                 executions.removeIf(TimedExecution::hasEnded);
                 completion.complete(
-                        inputs.stream().map(this::createOutcome).toList(),
+                        heldInputs.stream().map(this::createOutcome).toList(),
                         new ExecutionTime(time.cpuNanos() - cpuWaitNanos, 0, cpuWaitNanos));
             });
             executions.add(execution);
@@ -387,6 +393,17 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
                     return execution.getProgressNanos();
                 }
             };
+        }
+
+        void splitLastBatch(int finishedCount, int keptIndex) {
+            Long kept = lastInputs.remove(keptIndex);
+            List<RequestOutcome<Long>> finished = lastInputs.subList(0, finishedCount).stream()
+                    .map(this::createOutcome)
+                    .toList();
+            lastInputs.subList(finishedCount, lastInputs.size()).forEach(input -> release(input));
+            lastInputs.clear();
+            lastInputs.add(kept);
+            lastCompletion.split(finished, keptIndex);
         }
 
         private RequestOutcome<Long> createOutcome(Long input) {

@@ -341,7 +341,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
 
     @Override
     public int getMaxBatchSize() {
-        return batchRule.getMaxBatchSize();
+        // Only beside a detached request can an input be rejected, after which the indexes of a split would be wrong.
+        return needsIdleSlots() && !batchRule.joinsRequests() ? 1 : batchRule.getMaxBatchSize();
     }
 
     @Override

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.worker.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.InputChecksum;
 import com.dinvale.modelpool.core.slots.ExecutionTime;
@@ -35,6 +36,11 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
     /** Passing a request to the process and back takes up to this long on an idle host, and a nanosecond per byte. */
     private static final long HAND_OVER_NANOS = 500_000;
+
+    /** A sequence is split after this long, or after a part of its deadline. Waits for a CPU rarely reach it. */
+    private static final long SPLIT_TIMEOUT_NANOS = 10_000_000;
+
+    private static final int SPLIT_DEADLINE_DIVISOR = 4;
 
     private final ProcessContext context;
     private final ModelConnection control;
@@ -104,6 +110,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         requests.add(request);
         request.setRunning(slotIndexes);
         request.sendInput();
+        request.scheduleSplit();
         return request;
     }
 
@@ -131,6 +138,10 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     /** The receiver must retain {@code body} to use it after this call. */
     void onReply(ModelConnection connection, byte kind, ModelConnection.Cost cost, ByteBuf body) {
         Request request = findRequest(connection);
+        if (kind == ModelProtocol.SPLIT) {
+            request.retainInput(body.readInt());
+            return;
+        }
         request.lacksMemory |= kind == ModelProtocol.OUT_OF_MEMORY || kind == ModelProtocol.BATCH_TOO_LARGE;
         if (kind == ModelProtocol.BATCH_TOO_LARGE) {
             request.outcomes.failRemaining(memory.describeExcess("the request"));
@@ -358,9 +369,10 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     /** A batch of requests, which one thread runs. */
     private final class Request implements Execution {
         final RequestThread thread;
-        final List<RequestInput> inputs;
+        List<RequestInput> inputs;
         final boolean joins = batchRule.joinsRequests();
-        final BatchOutcomes outcomes;
+        BatchOutcomes outcomes;
+        private Scheduler.@Nullable Timer splitTimer;
         final Completion<ByteBuf> completion;
         /** Whether it holds a slot, or is detached and has an idle one. */
         boolean running;
@@ -405,7 +417,42 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             thread.connection.writeBatch(thread.slotIndexes.cardinality(), joins, inputs);
         }
 
+        void scheduleSplit() {
+            if (!joins && inputs.size() > 1) {
+                long timeoutNanos =
+                        Math.clamp(deadlineNanos / SPLIT_DEADLINE_DIVISOR, HAND_OVER_NANOS, SPLIT_TIMEOUT_NANOS);
+                splitTimer = context.loop().schedule(timeoutNanos, this::requestSplit);
+            }
+        }
+
+        /** Repeats, because the process ignores it until the first request has started. */
+        private void requestSplit() {
+            if (!cancelled) {
+                if (running && awaitedRequests == null) {
+                    sendControlFrame(ModelProtocol.SPLIT);
+                }
+                scheduleSplit();
+            }
+        }
+
+        /** The process has split the sequence. */
+        void retainInput(int keptIndex) {
+            RequestInput kept = inputs.remove(keptIndex);
+            releaseInputs();
+            inputs = List.of(kept);
+            BatchOutcomes finished = outcomes;
+            outcomes = new BatchOutcomes(1);
+            if (isAttached()) {
+                completion.split(finished.takeOutcomes(), keptIndex);
+            } else {
+                finished.discardReplies();
+            }
+        }
+
         void releaseInputs() {
+            if (splitTimer != null) {
+                splitTimer.cancel();
+            }
             for (int index = 0; index < inputs.size(); index++) {
                 inputs.get(index).release();
             }
