@@ -211,6 +211,10 @@ public final class Router<P> {
         return shared.host().hasLease();
     }
 
+    public boolean isImpaired() {
+        return shared.host().isImpaired();
+    }
+
     public boolean isDraining() {
         return draining;
     }

@@ -25,6 +25,11 @@ public interface InferenceBackend {
         return true;
     }
 
+    /** Whether the gateway is starting, cut off or recovering, so that a refused critical request must fail over. */
+    default boolean isImpaired() {
+        return !hasLease();
+    }
+
     /** May be called from any thread. */
     PolicySnapshot getPolicy();
 

@@ -99,6 +99,11 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
     }
 
     @Override
+    public boolean isImpaired() {
+        return !router.hasLease() || router.isImpaired();
+    }
+
+    @Override
     public void recordRefusal(String modelName, Reason reason) {
         router.recordRefusal(modelName, reason);
     }

@@ -48,7 +48,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         READING_HEAD,
         AWAITING_ADMISSION,
         PROCESSING,
-        /** The policy forbids the call, and the routing loop checks whether that policy is current. */
+        /** The call is denied or shed, and the routing loop checks whether its client should try another gateway. */
         CONFIRMING_DENIAL,
         /** The terminal reply has been passed to the connection. */
         WRITING,
@@ -161,10 +161,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     /** Ends the call with {@code denial}, or with {@code POLICY_STALE} unless a policy under lease denies it too. */
     private void denyCall(Failure denial) {
         state.invalidRequestCount.increment();
-        classifyCall();
-        phase = Phase.CONFIRMING_DENIAL;
-        endBackendCall(denial);
-        releaseMemory();
+        deferRefusal(denial);
         String deniedModel = modelName;
         long checkedRevision = policyRevision;
         int checkedLimitBytes = maxRequestBytes;
@@ -196,15 +193,33 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                         isCritical(), model.getDeadlineNanos(), late ? readNanos - arrivalNanos : 0, readNanos);
     }
 
+    private void shedCall() {
+        state.shedCount.increment();
+        Failure overload = state.createFailure(
+                Reason.NO_CAPACITY, modelName, "this gateway lacks CPU time, so the request has waited too long");
+        if (!isCritical()) {
+            refuse(overload);
+            return;
+        }
+        // Throttling the connection would keep its next critical requests waiting too.
+        connection.recordCriticalCall(readNanos);
+        deferRefusal(overload);
+        // The backlog of a pause can look like a standing one, and the client must then fail over.
+        Failure failover = state.createFailure(
+                Reason.POLICY_STALE, modelName, "this gateway is cut off or recovering; try another");
+        connection.queryBackend(() -> state.backend.isImpaired() ? failover : overload, this::refuse);
+    }
+
+    private void deferRefusal(Failure failure) {
+        classifyCall();
+        phase = Phase.CONFIRMING_DENIAL;
+        endBackendCall(failure);
+        releaseMemory();
+    }
+
     private void onModelKnown() {
         if (isShed()) {
-            state.shedCount.increment();
-            if (isCritical()) {
-                // Throttling the connection would keep its next critical requests waiting too.
-                connection.recordCriticalCall(readNanos);
-            }
-            refuse(state.createFailure(
-                    Reason.NO_CAPACITY, modelName, "this gateway lacks CPU time, so the request has waited too long"));
+            shedCall();
             return;
         }
         if (body.isAnnouncedSmall()) {

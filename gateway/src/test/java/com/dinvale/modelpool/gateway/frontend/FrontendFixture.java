@@ -66,6 +66,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     volatile long lastTimeoutNanos;
     volatile String lastVersion;
     volatile boolean leaseValid = true;
+    volatile boolean impaired;
     volatile boolean ready = true;
     volatile boolean overQuota;
     /** False for a worker of release 0.4.0. */
@@ -122,6 +123,12 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
                     .setMaxRequestBytes(name.equals("critical") ? 8 << 20 : 0)
                     .addApproved(ApprovedArtifact.newBuilder().setDigest(DIGEST)));
         }
+        policy = new PolicySnapshot(next.build());
+    }
+
+    void setDeadline(Duration deadline) {
+        Policy.Builder next = policy.getPolicy().toBuilder().setRevision(policy.getRevision() + 1);
+        next.getModelsBuilderList().forEach(model -> model.setDeadlineNanos(deadline.toNanos()));
         policy = new PolicySnapshot(next.build());
     }
 
@@ -263,6 +270,11 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     @Override
     public boolean hasLease() {
         return leaseValid;
+    }
+
+    @Override
+    public boolean isImpaired() {
+        return impaired;
     }
 
     @Override
