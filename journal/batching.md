@@ -55,6 +55,24 @@ against the production router, after the loss of a tenth of the replicas:
 | 500; 2; 180 ms | 4; 8 | 152 ms | 75 ms |
 | 10,000; 0; 180 ms | 11; 32 | 100 ms | 60 ms |
 
+## Beside Ray Serve
+
+Ray Serve 2.54 with `serve.batch` (64) and direct ingress, against the pool with `max_batch_size: 128` over gRPC. Both had the same
+three CPUs, one after the other, and a C++ load generator on a fourth, which is not part of this repository. The pool gave one of
+its CPUs to the gateway. Medians of three runs, with 160 requests in flight for Ray and 512 for the pool; no answer was wrong.
+
+| | Pool, requests/s | Ray Serve | Ratio (goal) | CPU µs: gateway + worker + model | Over in-process | Without batching |
+|---|---|---|---|---|---|---|
+| Perceptron | 53,900 | 8,500 | 6.3 (5) | 15 + 10 + 17 | 0.51 | 1.72 |
+| Trees | 30,800 | 7,000 | 4.4 (3) | 16 + 9 + 55 | 0.73 | 1.66 |
+| Plain Python | 10,900 | 6,900 | 1.6 (2) | 17 + 10 + 168 | 1.15 | 2.34 |
+
+- The Python model takes 160 µs per row, batched or not, so two slots cannot exceed 12,500 requests/s, or 1.8 times Ray's.
+- With five CPUs, in an earlier build, the ratios were 3.7, 4.0 and 1.7. The perceptron stayed near 50,000 requests/s, because
+  the gateway's one CPU was nearly saturated while the worker's were half idle.
+- Without batching, MiniLM costs 1.01 times its in-process CPU time (0.72 to 1.07), and OCR detection of 224 x 224 pixels 1.19.
+- At 200 requests/s the perceptron's p50 is 0.62 ms above that in-process; Ray's is 0.94 ms above.
+
 ## ONNX Runtime's arena and memory patterns
 
 They do not pay beside `TensorHeap`. Median µs of `OnnxModel.runInference` in two runs each, on a shared machine:

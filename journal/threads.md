@@ -26,7 +26,7 @@ Only the last was built; the others were rejected from ONNX Runtime's design, wi
 
 ## Result
 
-[The benchmarks](../benchmarks/README.md#real-models) have the latencies. For MiniLM the pool adds about 2 ms. A page has
+[The benchmarks](../benchmarks/README.md#real-models) have the latencies. For MiniLM the pool adds 2 to 3 ms. A page has
 7.4 MB of inputs and 2.4 MB of outputs, and each hop receives a whole message before it sends it on, so the CPU times of the
-client, the gateway and the worker (8, 15 and 10 ms) partly add to its latency. The goal of 1.1 times ONNX Runtime's would leave
+client, the gateway and the worker (8, 13 and 9 ms) partly add to its latency. The goal of 1.1 times ONNX Runtime's would leave
 9 ms for three hops.
