@@ -1,5 +1,7 @@
 # Shedding load by the wait for a CPU
 
+This is the first design. [overload-ranks.md](overload-ranks.md) has the one that replaced its limits, and what remains now.
+
 ## Problem
 
 Admission counted slots, and assumed that each had a CPU. Where that failed, the pool did not degrade but collapsed, and stayed collapsed.
@@ -137,7 +139,7 @@ That has a price. In the same set-up at scale 0.5, one run of d58caf23 violated 
 But it served 99.87% of the small models' requests and 953 invoices/s, had 112 invoice replicas at second 32, and prefetched 271 MiB. So in this shortage, the overload control protects the critical model,
 and serves much less other work than d58caf23 did with the same CPU time. Whether the limit or the withheld loads cost more is open.
 
-## What remains
+## What remained
 
 1. **The onset.** The limit needs eight replies of the model itself, and a starved bulk model gets none. bugs/withheld-cpu-time.md has three tests. A gateway could take
    the pressure of each worker from all of its replies, and a worker could report its loop's delay in the start notice. The event loop could also read critical links first.

@@ -17,3 +17,6 @@ leave a quarter of 2.89 CPUs, they left 0.72.
 
 A shortage is not recorded as a fault of its nodes. The checker exempts P2 while more than a tenth of the workers have a
 fault, and that is the promise which these scenarios are there to test.
+
+The competitors first ran on all of the victims' CPUs. On a large machine, a quarter of the load's CPU time was then a seventh of each CPU, and a request
+of 30 ms missed a deadline of 180 ms at any load. The victims are now confined to as many CPUs as they used.

@@ -21,12 +21,12 @@ An input on which the model blocks receives no CPU time either. After 30 such re
 **Fix:** Workers measure the wait for a CPU apart from blocked time, and gateways limit their attempts by it (../overload-control.md). In the case above,
 results now use over 85% of the three processors.
 
-**Open:** The limit reacts to replies, so what is admitted before enough of them have arrived can still end as `DEADLINE`:
+**Open:** What is admitted before the limits hold can still end as `DEADLINE` (../overload-ranks.md). Virtual time, seeds 1 to 5:
 
-| Virtual time | Now | Goal | Test that is expected to fail |
+| Case | Now | Goal | Test, with seed 1 |
 |---|---|---|---|
-| A critical model alone needs 120% of the processors | About 4% of the requests | Under 1% | `SharedProcessorsTest.requestsBeyondTheWithheldProcessorsAreRefusedInsteadOfTimingOut` |
-| The workers' event loops lose three quarters of the CPU time that they need, at once | Most critical requests of the first 1.5 s; none after 3 s | 99.9% in time | `CpuShortageTest.criticalModelIsServedWhileTheEventLoopsLoseMostOfTheirCpuTime` |
-| Computing models lose three quarters, at once | The bulk requests of the first 0.8 s | Under 1% | `CpuShortageTest.bulkRequestsAreRefusedFromTheStartOfAShortage` |
+| A critical model alone needs 120% of the processors | 0.3 to 3% of the requests | Under 1% | `SharedProcessorsTest.requestsBeyondTheWithheldProcessorsAreRefusedInsteadOfTimingOut` passes |
+| The workers' event loops lose three quarters of the CPU time that they need, at once | 99.56 to 100% of the critical requests in time | 99.9% | `CpuShortageTest.criticalModelIsServedWhileTheEventLoopsLoseMostOfTheirCpuTime` passes |
+| Computing models lose three quarters, at once | 1.6 to 2.8% of the admitted bulk requests | Under 1% | `CpuShortageTest.bulkRequestsAreRefusedFromTheStartOfAShortage` is expected to fail |
 
-**Tests of the fix:** the other cases of `CpuShortageTest` and `SharedProcessorsTest`.
+**Tests of the fix:** the other cases of `CpuShortageTest` and `SharedProcessorsTest`, and `OverloadTest`.

@@ -9,7 +9,7 @@ import java.util.List;
  * How much a worker's requests suffer from waiting for a CPU. A request's pressure is that wait as a share of its slack,
  * which is its model's deadline less its own cost. Time in which a model blocks is cost, so it causes no pressure.
  * Pressure that persists beside idle CPUs is a baseline, which less load would not remove, so it is subtracted.
- * Gateways limit their attempts by the rest, which every message reports (journal/overload-control.md).
+ * Gateways limit their attempts by the rest, which every message reports (journal/overload-ranks.md).
  */
 public final class CpuPressure {
     public static final int PRIORITY_COUNT = SlotOrder.PRIORITY_COUNT;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An attempt's rank is its priority, within its model's reserve or beyond it. Each rank has a {@link ConcurrencyLimit},
  * which follows the median {@link CpuPressure} of its own priority and those above. While calls wait for one rank's
- * limit, the ranks below it get no attempt. journal/overload-control.md has the measurements.
+ * limit, the ranks below it get no attempt. journal/overload-ranks.md has the measurements.
  */
 public final class MachineLimiter {
     private static final int PRIORITY_COUNT = CpuPressure.PRIORITY_COUNT;
