@@ -90,6 +90,10 @@ At 329fcfef it met seven, with 46.6 and 26.8 ms (goal 25), and 4,723 and 5,074 i
 At 1369c654, `cpu-half-affinity` with `burn` met all goals, and `cpu-quarter-competition` had 60% of its receipts in time. That scenario could not be met: its competitors ran on all of the workers' CPUs and left
 about a seventh of each, so a receipt needed over 180 ms at any load. They now contest only as many CPUs as the load used.
 
+At 4f80d7f9, with `burn` on a quiet host, both scenarios that leave a quarter failed and violated P2 and P6. `cpu-quarter-affinity` had 97.6% of its receipts in time (69 of 2,967 admitted were late) and 73% of the small
+models' requests; `cpu-quarter-competition` had 93.7% (137 late) and 75%. The simulator predicts 100% and 99.6%, so it is too kind here. The cause was not traced. One guess is that it shares CPUs perfectly, whereas a kernel can leave
+two critical threads on one CPU while the others run low-priority work. `stalls` at full size has no valid run: its receipts had 99.3% with 6.6 stolen cores, and 73% with 8.5.
+
 ### The latency of plain month-end
 
 The p99 of the small models had risen since 0.4.0. Routing without pressure has no part in that: the first case of `benchmarks/dispatch/run` gives the same receipt p99 at d58caf23 and now, and `MonthEndTest` keeps its bound for the small models.
