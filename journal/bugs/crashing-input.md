@@ -25,6 +25,7 @@ attempt that waits for a slot is still hedged at once. Warming up that code was 
   On saturated CPUs, a black-box test lost all four in 2 of 7 trials. The argument covers only the first hedge, so a request is now not repeated once
   two replicas, and half of all, have accepted it and answered no probe since (`inputWhoseCrashesAreReportedLateKillsAtMostHalfOfTheReplicas`). An attempt
   without a start notice does not count, because its worker may be paused. `inputThatIsHedgedBeforeItsCrashKillsOneReplica` is expected to fail.
+  With six workers on two CPUs that other work saturated, one of three black-box runs at bc9e9c5a still lost five replicas; the others lost one and two. That was not traced.
 - A fatal signal that the input has not caused, such as a sporadic `SIGSEGV`, quarantines that input for a minute. Only a second execution can
   distinguish it from one that the input causes, and that execution then crashes a second replica. The caller gets `MODEL_FAILED` with the fallback.
 

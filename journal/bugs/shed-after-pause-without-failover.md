@@ -7,3 +7,5 @@
 **Fix.** The front end asks the routing loop whether the gateway is impaired before it refuses a shed critical request. Other shed requests are still refused without that step, because they may be a flood.
 
 **Test.** `BacklogRefusalTest`.
+
+**Open.** From reading the code: the refusals of non-critical requests in the front end of a recovering gateway, shed ones included, lack the mark `modelpool-degraded`.

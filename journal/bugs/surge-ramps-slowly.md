@@ -58,3 +58,18 @@ Before the surge, 3.7 to 3.9 GiB were prefetched in 57 s, against 5.2 GiB in 45 
 
 - A model's copies follow from its quota and its service time. Gateways used to report the elapsed time, which the warm-up's starts stretch, and now report the cost. So 0.4.0 made more copies of the small models than their quotas can use.
 - Prefetches wait for the budget that 900 standby starts hold, and a start had become dearer by about the same factor, 155 against 120 ms.
+
+## With spare processes
+
+At bc9e9c5a the ramp takes 3.9 to 5.1 s; [Performance](../../docs/performance.md) has the three pairs. The steps, each at full size:
+
+| Build | Ramp, s | Receipts missed | Loads with a spare | What was wrong |
+|---|---|---|---|---|
+| ac449954, 6.4 stolen cores | 19.4 | 32 | 0 of 268 | Spares waited for idle CPU time |
+| 07146377, with a generator lag of 69 ms | 11.1 | 2.7% | 178 of 316 | The same; and probably the first touch of the machine's memory |
+| 9f05c9ff, two runs | 6.0, 5.6 | 130, 92 | 305 of 332, 286 of 324 | All loads began at once |
+| 329fcfef, 2 to 3 stolen cores in the surge | 6.4 | 2 | 330 of 331 | Spares were replaced during the surge |
+
+**Open.** In two of the three seeds, the receipt p99 is 4 to 5 ms above that of 0.4.0, and misses its goal. The seconds of the surge are as good as 0.4.0's. The difference is
+in the run's first second (64 to 75 ms against 42 to 55), and in second 63, when the killed workers start again (55 to 78 ms against 44 to 69). Neither was traced.
+The generator's lag was also higher, 3.4 to 4.9 ms at p99 against 2.4 to 2.7 in the quiet runs of 0.4.0, and it counts in the latency.
