@@ -36,6 +36,10 @@ The proxies' share had [one cause](bugs/stale-latency-reference.md). Run 3 lost 
 - About 7,500 were lost in the 5 s in which the benchmark killed and restarted the zone's 135 nodes at once, on the CPUs of the workers that were
   serving. The load generator was late too. That points to the shared machine, which real zones do not have, but it is not proven.
 
+With the callers' fix, one run at 9f05c9ff lost about 460 receipts in the surge's first second, because [all loads began at once](spare-process.md). One run at 88f313f2 met all six goals:
+99.996% of the receipts were in time, the worst second had a p99 of 104 ms, and invoices got 3,306 and 3,387/s (goal 3,078). Before the first fault, 2.1% of the proxies' bytes,
+1.6% of the gateways' and no artifact byte crossed zones.
+
 ## Reads of the store
 
 Nine workers in three zones that load 32 MiB from empty disks read the store 7 and 8 times instead of 3, in two runs on CPUs that were saturated by other work.
