@@ -270,6 +270,13 @@ public final class WorkerNode implements RunningNode {
     }
 
     private final class LeaderSession implements LeaderLink.Listener, WorkerCore.LeaderOutput {
+        private final BusySlotsMeter busySlots = new BusySlotsMeter(loop.getNanos());
+
+        @Override
+        public NodeMessage.Builder createHeartbeat() {
+            return busySlots.createHeartbeat(loop.getNanos(), core.getEndpoint().getTotalServiceNanos());
+        }
+
         @Override
         public NodeHello createHello() {
             return NodeHello.newBuilder()

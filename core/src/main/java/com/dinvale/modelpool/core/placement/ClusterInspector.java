@@ -18,11 +18,13 @@ import com.dinvale.modelpool.core.placement.state.Rollout;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the planner's state into immutable values for operators. */
@@ -37,6 +39,20 @@ public final class ClusterInspector {
             boolean terminating,
             long revision,
             List<ReplicaStatus> replicas) {}
+
+    /** What is placed on a worker. {@code state} is a key of {@link Summary#workersByState}. */
+    public record WorkerLoad(
+            String id, WorkerSpec spec, String state, int replicaCount, double reservedSlots, long memoryBytes) {}
+
+    /** Where a replica runs. */
+    public record ReplicaView(
+            String model,
+            String worker,
+            String zone,
+            String digest,
+            String replicaClass,
+            String state,
+            double reservedSlots) {}
 
     /** The prefetches of all models. {@code fetchedBytes} counts from this leader's election. */
     public record PrefetchView(
@@ -167,9 +183,7 @@ public final class ClusterInspector {
         int liveSlots = 0;
         for (Occupancy occupancy : state.getOccupancies()) {
             WorkerState worker = occupancy.getWorker();
-            String workerState = worker.isResponsive()
-                    ? (worker.isDraining() ? "cordoned" : worker.isImpaired() ? "impaired" : "live")
-                    : (worker.isLost() ? "lost" : "suspect");
+            String workerState = formatState(worker);
             liveSlots += workerState.equals("live") ? worker.getSpec().getSlotCount() : 0;
             workers.merge(workerState, 1, Integer::sum);
             for (Replica replica : occupancy.getReplicas()) {
@@ -188,6 +202,65 @@ public final class ClusterInspector {
                         Math.max(model.getReserveSlots(), model.getSlots().getBusySlots()))
                 .sum();
         return new Summary(workers, replicas, models, prefetchPlan.pendingBytes(), neededSlots, liveSlots);
+    }
+
+    private static String formatState(WorkerState worker) {
+        return worker.isResponsive()
+                ? (worker.isDraining() ? "cordoned" : worker.isImpaired() ? "impaired" : "live")
+                : (worker.isLost() ? "lost" : "suspect");
+    }
+
+    public List<WorkerLoad> listWorkerLoads() {
+        List<WorkerLoad> loads = new ArrayList<>();
+        for (Occupancy occupancy : state.getOccupancies()) {
+            WorkerState worker = occupancy.getWorker();
+            double reservedSlots = 0;
+            long memoryBytes = 0;
+            for (Replica replica : occupancy.getReplicas()) {
+                reservedSlots += replica.isPinned() ? replica.getReservedSlots() : 0;
+                memoryBytes += replica.getMemoryBytes();
+            }
+            loads.add(new WorkerLoad(
+                    worker.getId(),
+                    worker.getSpec(),
+                    formatState(worker),
+                    occupancy.getReplicas().size(),
+                    reservedSlots,
+                    memoryBytes));
+        }
+        return loads;
+    }
+
+    /** Returns the first {@code limit} replicas of a model and of its held canary. */
+    public List<ReplicaView> listReplicasOfModel(String name, int limit) {
+        return describeReplicas(
+                Stream.of(state.findHeldCanary(name), state.findModel(name))
+                        .filter(Objects::nonNull)
+                        .flatMap(model -> state.getReplicas(model).stream()),
+                limit);
+    }
+
+    /** Returns the first {@code limit} replicas of a worker, pinned ones first. */
+    public List<ReplicaView> listReplicasOfWorker(String id, int limit) {
+        Occupancy occupancy = state.findOccupancy(id);
+        return occupancy == null
+                ? List.of()
+                : describeReplicas(
+                        occupancy.getReplicas().stream().sorted(Comparator.comparing(replica -> !replica.isPinned())),
+                        limit);
+    }
+
+    private static List<ReplicaView> describeReplicas(Stream<Replica> replicas, int limit) {
+        return replicas.limit(limit)
+                .map(replica -> new ReplicaView(
+                        replica.getModel().getName(),
+                        replica.getWorker().getId(),
+                        replica.getWorker().getSpec().getZone(),
+                        replica.getDigest(),
+                        EventLog.formatKeyword(replica.getReplicaClass()),
+                        EventLog.formatKeyword(replica.getState()),
+                        replica.isPinned() ? replica.getReservedSlots() : 0))
+                .toList();
     }
 
     private boolean needsAttention(ModelState model) {

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.routing;
 
+import com.dinvale.modelpool.api.LatencyHistogram;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
@@ -87,6 +88,7 @@ public final class ModelStatistics {
     private final Map<String, Totals> totalsByDigest = new ConcurrentHashMap<>();
     private final Totals unlistedTotals = new Totals();
     private final Set<RunningAttempt> unprovenAttempts = new LinkedHashSet<>();
+    private final LatencyHistogram intervalLatencies = new LatencyHistogram();
     private long ejectionCount;
     private int intervalExecutionCount;
     private ModelDemand.@Nullable Builder demand;
@@ -136,8 +138,9 @@ public final class ModelStatistics {
             current.setCapacityRefusalCount(current.getCapacityRefusalCount() + 1);
         } else if (reason == Reason.MODEL_LOADING) {
             current.setLoadingRefusalCount(current.getLoadingRefusalCount() + 1);
-        } else if (reason.getOutcome() == Outcome.FALLBACK) {
-            current.setFallbackCount(current.getFallbackCount() + 1);
+        } else {
+            current.setFallbackCount(current.getFallbackCount() + (reason.getOutcome() == Outcome.FALLBACK ? 1 : 0))
+                    .putFailureCounts(reason.name(), current.getFailureCountsOrDefault(reason.name(), 0) + 1);
         }
     }
 
@@ -151,6 +154,7 @@ public final class ModelStatistics {
             counted.latencyCounts[bucket]++;
             counted.latencySumNanos += latencyNanos;
         }
+        intervalLatencies.addLatency(latencyNanos);
         DigestOutcomes.Builder outcomes = getOutcomes(version);
         outcomes.setResultCount(outcomes.getResultCount() + 1);
         if (model.getPolicy().getApprovedCount() > 1 && outcomes.getLatencyMicrosCount() < MAX_LATENCY_SAMPLES) {
@@ -266,6 +270,8 @@ public final class ModelStatistics {
         }
         demand = null;
         intervalExecutionCount = 0;
+        intervalLatencies.forEachEntry(taken::addLatencyCounts);
+        intervalLatencies.clear();
         if (model.getWaitingCount() > 0 || !unprovenAttempts.isEmpty()) {
             markActive();
         }

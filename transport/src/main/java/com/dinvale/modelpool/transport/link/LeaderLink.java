@@ -70,6 +70,11 @@ public final class LeaderLink implements AutoCloseable {
 
         long getPolicyRevision();
 
+        /** Returns a message without a body. */
+        default NodeMessage.Builder createHeartbeat() {
+            return NodeMessage.newBuilder();
+        }
+
         /** Returns the policy that a forced restore may recover. Only a gateway has one. */
         default Policy getWholePolicy() {
             return Policy.getDefaultInstance();
@@ -210,7 +215,7 @@ public final class LeaderLink implements AutoCloseable {
 
     private void onTick() {
         List.copyOf(sessionsByAddress.values()).forEach(Session::checkSilence);
-        send(NodeMessage.newBuilder());
+        send(listener.createHeartbeat());
     }
 
     private final class Session implements LinkListener<ControllerMessage, NodeMessage> {
