@@ -20,7 +20,7 @@ MODELPOOL = Path(__file__).resolve().parents[2] / "bin" / "modelpool"
 MAX_SERIES_LENGTH = 100
 LOAD_PATTERN = re.compile(r'"time":"([^"]+)".*replica of (\S+) is ready after (\d+) ms: \D+(\d+)\D+(\d+)\D+(\d+)')
 LOAD_PHASES = ("ready", "memory", "process", "artifact")
-SUMMARY_PREFIXES = ("start-up ", "prefetch ", "proxies ", "cpu ", "ERROR ")
+SUMMARY_PREFIXES = ("time ", "start-up ", "prefetch ", "proxies ", "cpu ", "ERROR ")
 
 
 def format_series(values: list[float | str], divisor: float = 1) -> str:

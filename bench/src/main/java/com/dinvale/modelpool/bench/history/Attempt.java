@@ -28,6 +28,11 @@ public class Attempt {
     public ReplyCode code = ReplyCode.NO_REPLY;
     /** For a result: the {@link HistoryEvent.DigestSeen#index} of the digest that the reply named. */
     public int digestIndex;
+    /** For a result: the times that the reply reported, as in {@link com.dinvale.modelpool.api.RequestTrace}. */
+    public long gatewayMicros;
+
+    public long queueMicros;
+    public long modelMicros;
     /** Whether the request ended with this attempt. */
     public boolean last;
 }

@@ -14,7 +14,9 @@ public final class AttemptBlock {
     public static final int TICK_MICROS = 10;
 
     static final int CAPACITY = 8192;
-    private static final int COLUMN_COUNT = 9;
+    private static final int COLUMN_COUNT = 12;
+    /** Releases up to 0.4.0 wrote only these. */
+    private static final int REQUIRED_COLUMN_COUNT = 8;
 
     private final int stream;
     private final long[][] columns = new long[COLUMN_COUNT][CAPACITY];
@@ -39,6 +41,9 @@ public final class AttemptBlock {
         columns[6][size] = 2L * attempt.attemptIndex + (attempt.last ? 1 : 0);
         columns[7][size] = 32L * attempt.digestIndex + attempt.code.getId();
         columns[8][size] = attempt.tenant;
+        columns[9][size] = attempt.gatewayMicros / TICK_MICROS;
+        columns[10][size] = attempt.queueMicros / TICK_MICROS;
+        columns[11][size] = attempt.modelMicros / TICK_MICROS;
         previousEnd = end;
         previousRequest = attempt.requestIndex;
         return ++size == CAPACITY;
@@ -74,8 +79,7 @@ public final class AttemptBlock {
             throw new IOException("a block claims " + size + " attempts; the limit is " + CAPACITY);
         }
         long[][] columns = new long[COLUMN_COUNT][size];
-        // Releases up to 0.4.0 wrote no tenants, which are the last column.
-        for (int column = 0; column < COLUMN_COUNT - 1 || (column < COLUMN_COUNT && !input.isAtEnd()); column++) {
+        for (int column = 0; column < REQUIRED_COLUMN_COUNT || (column < COLUMN_COUNT && !input.isAtEnd()); column++) {
             for (int index = 0; index < size; index++) {
                 columns[column][index] = input.readSInt64();
             }
@@ -92,6 +96,9 @@ public final class AttemptBlock {
             attempt.digestIndex = (int) (columns[7][index] / 32);
             attempt.code = ReplyCode.getById((int) (columns[7][index] % 32));
             attempt.tenant = (int) columns[8][index];
+            attempt.gatewayMicros = columns[9][index] * TICK_MICROS;
+            attempt.queueMicros = columns[10][index] * TICK_MICROS;
+            attempt.modelMicros = columns[11][index] * TICK_MICROS;
             consumer.accept(attempt);
         }
     }

@@ -11,8 +11,9 @@ import java.util.Map;
 /** Everything in a history but the attempts. Times are microseconds on the {@link RunClock}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 public sealed interface HistoryEvent {
-    /** The warm-up ends at {@code atMicros}. The other fields are durations. */
-    record Started(long atMicros, double clusterStartS, double pinnedReadyS, double warmUpS, boolean settled)
+    /** The warm-up ends at {@code atMicros}, which is the Unix time {@code unixMs}. The other fields are durations. */
+    record Started(
+            long atMicros, long unixMs, double clusterStartS, double pinnedReadyS, double warmUpS, boolean settled)
             implements HistoryEvent {}
 
     /** The last event of a complete history. */

@@ -38,4 +38,9 @@ public final class RunClock {
             Thread.sleep(Duration.ofNanos(Math.min(remaining, SECOND) * 1000));
         }
     }
+
+    /** Returns the Unix time of the scenario's second 0, which must be known. */
+    public long computeStartUnixMs() {
+        return System.currentTimeMillis() + (getStartMicros() - readMicros()) / 1000;
+    }
 }

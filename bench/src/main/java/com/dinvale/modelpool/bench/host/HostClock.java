@@ -51,7 +51,7 @@ final class HostClock {
     }
 
     BigDecimal computeStartUnixS() {
-        return BigDecimal.valueOf(System.currentTimeMillis() + (START_MICROS - clock.readMicros()) / 1000, 3);
+        return BigDecimal.valueOf(clock.computeStartUnixMs(), 3);
     }
 
     /** On the first host: answers the other hosts' probes. */

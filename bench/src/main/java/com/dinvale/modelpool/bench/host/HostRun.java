@@ -125,10 +125,10 @@ public final class HostRun {
                 + hosts.getGenerators().size() + " generators; the hardware is the first host's"));
         for (ScenarioEvent.Fault fault : HostFaults.listFaults(scenario)) {
             if (fault.action() == Action.RESTART
-                    || fault.zone() != null
+                    || (fault.zone() != null && fault.action() == Action.PARTITION && options.externalPartitions)
                     || (fault.packets() != null
                             && (fault.action() == Action.DROP_PACKETS
-                                    || !fault.packets().equals(ScenarioEvent.Packets.ALL)))
+                                    || (fault.zone() == null && !fault.packets().equals(ScenarioEvent.Packets.ALL))))
                     || (fault.action() == Action.PARTITION && fault.leader() && options.externalPartitions)) {
                 throw new InvalidInputException("the " + fault.action().getLabel() + " at " + fault.atS()
                         + " s cannot be scheduled in advance on many hosts; run this scenario with 'modelpool bench'");
@@ -251,10 +251,8 @@ public final class HostRun {
         } else {
             hostClock.followFirstHost();
         }
-        FaultInjector injector = new FaultInjector(context, processes, admin, sampler, null);
-        if (hostIndex == 0 || !localIds.isEmpty()) {
-            requiredTasks.add(context.startTask(() -> runFaults(context, hostClock, admin, sampler, injector)));
-        }
+        FaultInjector injector = new FaultInjector(context, manifest, processes, admin, sampler, null);
+        requiredTasks.add(context.startTask(() -> runFaults(context, hostClock, admin, sampler, injector)));
         ResourceSampler resources = new ResourceSampler(
                 context,
                 () -> Stream.concat(processes.getNodes().stream(), clients.listProxies().stream())
@@ -349,6 +347,7 @@ public final class HostRun {
             context.getHistory()
                     .addEvent(new Started(
                             HostClock.START_MICROS,
+                            clock.computeStartUnixMs(),
                             clusterStartS.join(),
                             pinnedReadyS,
                             warmUpS,
@@ -391,8 +390,7 @@ public final class HostRun {
             context.startTask(faults::trackLeader);
         }
         injector.runFaults(fault -> faults.selectVictims(fault).stream()
-                .filter(id ->
-                        localIds.contains(id) && !(options.externalPartitions && fault.action() == Action.PARTITION))
+                .filter(id -> !(options.externalPartitions && fault.action() == Action.PARTITION))
                 .toList());
     }
 
@@ -409,6 +407,7 @@ public final class HostRun {
         int index = hosts.getGenerators().indexOf(options.name);
         int count = hosts.getGenerators().size();
         // Prefetching needs measured service times. This load is not recorded, because the run's clock may still jump.
+        // Its streams have other numbers, and so other seeds, or it would warm the models that the recorded ones draw.
         for (int divisor : SETTLING_RATE_DIVISORS) {
             long endMicros = divisor == 1
                     ? warmUpMicros
@@ -420,7 +419,7 @@ public final class HostRun {
                             target,
                             new RunClock(),
                             discarded,
-                            index,
+                            count * divisor + index,
                             count * divisor)) {
                 RunPhases.printProgressUntil(
                         context, () -> "settling " + load.takeProgress(), () -> clock.readMicros() >= endMicros);

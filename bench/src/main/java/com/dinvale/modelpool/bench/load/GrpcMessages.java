@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.bench.load;
 
+import com.dinvale.modelpool.api.proto.inference.InferParameter;
 import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
 import com.dinvale.modelpool.bench.history.ReplyCode;
@@ -60,6 +61,8 @@ final class GrpcMessages {
         try {
             ModelInferResponse response =
                     ModelInferResponse.parser().parseFrom(body, PREFIX_BYTES, body.length - PREFIX_BYTES);
+            call.recordTimes(name -> response.getParametersOrDefault(name, InferParameter.getDefaultInstance())
+                    .getInt64Param());
             call.service.completeWithAnswer(
                     call,
                     response.getModelVersion(),

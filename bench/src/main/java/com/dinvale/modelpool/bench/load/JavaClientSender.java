@@ -2,6 +2,7 @@ package com.dinvale.modelpool.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import com.dinvale.modelpool.client.InferenceReply;
@@ -62,13 +63,18 @@ final class JavaClientSender implements Sender {
                 call.complete(ReplyCode.getByReason(overload.failure().reason()));
             case InferenceReply.Fallback fallback ->
                 call.complete(ReplyCode.getByReason(fallback.failure().reason()));
-            case InferenceReply.Result result ->
+            case InferenceReply.Result result -> {
+                RequestTrace trace = result.getTrace();
+                call.gatewayMicros = trace.gatewayMicros();
+                call.queueMicros = trace.queueMicros();
+                call.modelMicros = trace.modelMicros();
                 call.service.completeWithAnswer(
                         call,
                         result.digest(),
                         result.outputs().size() == 1
                                 ? readElement(result.outputs().getFirst())
                                 : "");
+            }
         }
     }
 

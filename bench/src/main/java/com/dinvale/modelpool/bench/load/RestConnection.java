@@ -134,6 +134,7 @@ final class RestConnection extends Connection {
         try {
             JsonNode body = Json.MAPPER.readTree(ByteBufUtil.getBytes(response.content()));
             boolean sameId = body.path("id").asString(answered.requestId).equals(answered.requestId);
+            answered.recordTimes(name -> body.path("parameters").path(name).asLong(0));
             answered.service.completeWithAnswer(
                     answered,
                     body.path("model_version").asString(""),

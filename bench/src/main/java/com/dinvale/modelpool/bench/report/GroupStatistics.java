@@ -22,6 +22,7 @@ final class GroupStatistics {
     private final Latencies latencies = new Latencies();
     private final Latencies refusalLatencies = new Latencies();
     private final Latencies lags = new Latencies();
+    private final TimeBreakdown breakdown = new TimeBreakdown();
     private final List<Latencies> latenciesBySecond;
     private final Map<ReplyCode, Long> replies = new EnumMap<>(ReplyCode.class);
     private final TenantStatistics tenants;
@@ -71,6 +72,9 @@ final class GroupStatistics {
         replies.merge(attempt.code, 1L, Long::sum);
         if (!success) {
             (refusal ? refused : failed)[second]++;
+        }
+        if (attempt.code == ReplyCode.RESULT) {
+            breakdown.addResult(attempt);
         }
         latencies.addRequest(attempt);
         latenciesBySecond.get(second).addRequest(attempt);
@@ -122,6 +126,8 @@ final class GroupStatistics {
                 refusalLatencies.computePercentileMs(50),
                 refusalLatencies.computePercentileMs(99),
                 lags.computePercentileMs(99),
+                breakdown.computeMeans(45, 55),
+                breakdown.computeMeans(99, 100),
                 replies,
                 sumCounts(attempts),
                 new Report.Series(

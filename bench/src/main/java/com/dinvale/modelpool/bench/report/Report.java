@@ -48,6 +48,8 @@ public record Report(
      * @param deadlineRatio the part of the admitted requests that ended as {@code DEADLINE}
      * @param replies the final reply of each request; {@code attempts} also has retries and failovers
      * @param lagP99Ms the generator's lag for these requests
+     * @param typicalTime of the results from the 45th to the 55th percentile of the latency
+     * @param slowestTime of the slowest 1% of the results
      */
     public record Group(
             String name,
@@ -68,9 +70,19 @@ public record Report(
             double refusalP50Ms,
             double refusalP99Ms,
             double lagP99Ms,
+            TimeParts typicalTime,
+            TimeParts slowestTime,
             Map<ReplyCode, Long> replies,
             long attempts,
             Series series) {}
+
+    /**
+     * The mean parts of a latency. The last three are those that the results reported.
+     *
+     * @param lagMs until the last attempt was sent: the generator's lag, and any earlier attempts
+     * @param pathMs outside the gateway: the client, a proxy, and the network between them
+     */
+    public record TimeParts(double lagMs, double pathMs, double gatewayMs, double queueMs, double modelMs) {}
 
     /** By second. Goodput counts a request in the second when it completes, the others when it was scheduled. */
     public record Series(
@@ -121,7 +133,9 @@ public record Report(
             double lagMaxMs,
             double clockErrorMs) {}
 
-    public record StartUp(double clusterS, double pinnedReadyS, double warmUpS, boolean settled, Prefetch prefetch) {}
+    /** {@code endUnixMs} is second 0 on the clock of the nodes' logs; 0 in a history of 0.4.0. */
+    public record StartUp(
+            long endUnixMs, double clusterS, double pinnedReadyS, double warmUpS, boolean settled, Prefetch prefetch) {}
 
     /**
      * Prefetching up to the end of the warm-up.

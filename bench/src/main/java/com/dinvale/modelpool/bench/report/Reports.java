@@ -139,6 +139,7 @@ public final class Reports {
                         lag.computeFiniteMaximumMs(),
                         (double) history.computeClockErrorMicros() / 1000),
                 new Report.StartUp(
+                        started.unixMs(),
                         started.clusterStartS(),
                         started.pinnedReadyS(),
                         started.warmUpS(),

@@ -90,7 +90,23 @@ public final class TextSummary {
                                     .toList(),
                             entry -> entry.getKey() + " " + entry.getValue()));
         }
+        addLine("%nMean ms of lag + path + gateway + queue + model, for typical results | for the slowest 1%%");
+        report.groups()
+                .forEach(group -> addLine(
+                        "time %-20s %s | %s",
+                        group.name(), formatParts(group.typicalTime()), formatParts(group.slowestTime())));
         text.append('\n');
+    }
+
+    private static String formatParts(Report.TimeParts parts) {
+        return String.format(
+                Locale.ROOT,
+                "%.1f + %.1f + %.1f + %.1f + %.1f",
+                parts.lagMs(),
+                parts.pathMs(),
+                parts.gatewayMs(),
+                parts.queueMs(),
+                parts.modelMs());
     }
 
     private void addSurges(Report report) {

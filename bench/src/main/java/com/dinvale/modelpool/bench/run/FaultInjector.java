@@ -8,6 +8,7 @@ import com.dinvale.modelpool.bench.scenario.Action;
 import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
 import com.dinvale.modelpool.bench.scenario.Workload;
 import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.launcher.ClusterManifest;
 import com.dinvale.modelpool.launcher.ClusterNode;
 import com.dinvale.modelpool.launcher.NodeProcesses;
 import com.dinvale.modelpool.launcher.Polling;
@@ -31,6 +32,7 @@ public final class FaultInjector {
     private static final long READY_POLL_MILLIS = 100;
 
     private final RunContext context;
+    private final ClusterManifest manifest;
     private final NodeProcesses processes;
     private final AdminClient admin;
     private final StatusSampler sampler;
@@ -43,18 +45,20 @@ public final class FaultInjector {
     /** Without a {@code network}, a partition becomes a pause. */
     public FaultInjector(
             RunContext context,
+            ClusterManifest manifest,
             NodeProcesses processes,
             AdminClient admin,
             StatusSampler sampler,
             @Nullable NetworkFaults network) {
         this.context = context;
+        this.manifest = manifest;
         this.processes = processes;
         this.admin = admin;
         this.sampler = sampler;
         this.network = network;
     }
 
-    /** Begins each of the scenario's faults at its time, on the nodes that {@code victims} returns then. */
+    /** Begins each of the scenario's faults at its time, on those of the nodes that {@code victims} returns then that run on this host. */
     public void runFaults(Function<ScenarioEvent.Fault, List<String>> victims) throws InterruptedException {
         List<ScenarioEvent.Fault> faults = context.getWorkload().getScenario().events().stream()
                 .filter(ScenarioEvent.Fault.class::isInstance)
@@ -63,12 +67,24 @@ public final class FaultInjector {
                 .toList();
         for (ScenarioEvent.Fault fault : faults) {
             context.getClock().sleepUntil(context.getClock().convertScenarioTime(computeFirstSecond(fault)));
-            List<String> ids = victims.apply(fault);
+            List<String> allIds = victims.apply(fault);
+            List<String> ids = processes.getNodes().stream()
+                    .map(ClusterNode::id)
+                    .filter(allIds::contains)
+                    .sorted(Comparator.comparingInt(allIds::indexOf))
+                    .toList();
+            if (fault.role() == null
+                    && !allIds.isEmpty()
+                    && Set.of(Action.KILL, Action.PAUSE, Action.PARTITION).contains(fault.action())) {
+                String zone = Objects.requireNonNull(context.getWorkload().findZone(allIds.getFirst()));
+                context.getClientZones().setFailed(zone, true);
+                context.startTask(() -> restoreClients(fault, zone, allIds));
+            }
             if (!ids.isEmpty()) {
                 context.startTask(
                         fault.action() == Action.WITHHOLD_CPU
                                 ? new CpuShortage(context, processes, fault, ids)::runShortage
-                                : () -> runFault(fault, ids));
+                                : () -> runFault(fault, ids, allIds.getFirst()));
             }
         }
     }
@@ -77,7 +93,25 @@ public final class FaultInjector {
         return fault.atS() - (fault.action() == Action.WITHHOLD_CPU ? CpuShortage.BASELINE_SECONDS : 0);
     }
 
-    private void runFault(ScenarioEvent.Fault fault, List<String> ids) throws InterruptedException {
+    /** Returns a zone's load to it once its fault has ended, and its gateways and this host's victims are ready. */
+    private void restoreClients(ScenarioEvent.Fault fault, String zone, List<String> ids) throws InterruptedException {
+        Double durationS = fault.durationS();
+        if (durationS == null) {
+            return;
+        }
+        context.getClock().sleepUntil(context.getClock().convertScenarioTime(fault.atS() + durationS));
+        for (ClusterNode gateway : manifest.selectNodes(NodeRole.GATEWAY)) {
+            while (ids.contains(gateway.id())
+                    && (openFaults.containsValue(fault)
+                            || admin.probeReadiness(gateway.parseHttpAddress()).join() != 200)) {
+                Thread.sleep(READY_POLL_MILLIS);
+            }
+        }
+        context.getClientZones().setFailed(zone, false);
+    }
+
+    /** {@code firstVictim} is the same on every host, and seeds the stalls that all victims have together. */
+    private void runFault(ScenarioEvent.Fault fault, List<String> ids, String firstVictim) throws InterruptedException {
         if (fault.action() == Action.RESTART) {
             unfinishedRestarts.add(fault);
             restartInBatches(fault, ids);
@@ -85,13 +119,6 @@ public final class FaultInjector {
             return;
         }
         Action action = fault.action() == Action.PARTITION && network == null ? Action.PAUSE : fault.action();
-        String failedZone = fault.role() == null
-                        && Set.of(Action.KILL, Action.PAUSE, Action.PARTITION).contains(action)
-                ? context.getWorkload().findZone(ids.getFirst())
-                : null;
-        if (failedZone != null) {
-            context.getClientZones().setFailed(failedZone, true);
-        }
         recordBeginning(fault, action, ids);
         Runnable endFault = beginFault(fault, action, ids);
         printFault(action.getLabel(), ids);
@@ -101,7 +128,7 @@ public final class FaultInjector {
         if (action == Action.SLOW) {
             slowNodes(fault, ids, endMicros);
         } else if (action == Action.STALL) {
-            stallNodes(fault, ids, endMicros);
+            stallNodes(fault, ids, firstVictim, endMicros);
         }
         if (durationS == null) {
             return;
@@ -117,9 +144,6 @@ public final class FaultInjector {
             ids.parallelStream().forEach(id -> processes.startNode(id, fault.wipeDisk()));
         }
         waitForRecovery(fault, ids);
-        if (failedZone != null) {
-            context.getClientZones().setFailed(failedZone, false);
-        }
     }
 
     /** Returns the step that ends the fault, apart from a restart. */
@@ -149,16 +173,19 @@ public final class FaultInjector {
         }
     }
 
-    private void stallNodes(ScenarioEvent.Fault fault, List<String> ids, long endMicros) {
+    private void stallNodes(ScenarioEvent.Fault fault, List<String> ids, String firstVictim, long endMicros) {
         ScenarioEvent.Stalls stalls = Objects.requireNonNull(fault.stalls());
         double meanGapMicros = 1000 * (stalls.minMs() + stalls.maxMs()) / 2 * (1 / fault.stoppedShare() - 1);
         RunClock clock = context.getClock();
         for (List<String> group :
                 stalls.together() ? List.of(ids) : ids.stream().map(List::of).toList()) {
-            SplittableRandom random = new SplittableRandom(
-                    Objects.hash(context.getWorkload().getScenario().seed(), fault.atS(), group.getFirst()));
+            SplittableRandom random = new SplittableRandom(Objects.hash(
+                    context.getWorkload().getScenario().seed(),
+                    fault.atS(),
+                    stalls.together() ? firstVictim : group.getFirst()));
             context.startTask(() -> {
-                double micros = (double) clock.readMicros() + meanGapMicros * random.nextExponential();
+                double micros =
+                        (double) clock.convertScenarioTime(fault.atS()) + meanGapMicros * random.nextExponential();
                 while (micros < (double) endMicros) {
                     clock.sleepUntil((long) micros);
                     micros += 1000 * (stalls.minMs() + random.nextDouble() * (stalls.maxMs() - stalls.minMs()));

@@ -284,6 +284,7 @@ public final class LocalRun {
         PoolDriver pool = new PoolDriver(context, cluster.getAdminClient(), sampler);
         FaultInjector injector = new FaultInjector(
                 context,
+                cluster.getManifest(),
                 cluster.getProcesses(),
                 cluster.getAdminClient(),
                 sampler,
@@ -355,6 +356,7 @@ public final class LocalRun {
         context.getHistory()
                 .addEvent(new Started(
                         clock.getStartMicros(),
+                        clock.computeStartUnixMs(),
                         clusterStartS,
                         pinnedReadyS,
                         (double) (clock.getStartMicros() - firstMicros) / RunClock.SECOND,

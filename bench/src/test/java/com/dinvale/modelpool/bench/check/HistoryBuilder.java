@@ -90,7 +90,7 @@ public final class HistoryBuilder {
                         1,
                         false,
                         List.of()));
-        addEvent(new Started(convertTime(0), 1, 1, 20, true));
+        addEvent(new Started(convertTime(0), 0, 1, 1, 20, true));
         addEvent(new ArtifactPushed(RECEIPTS, 0, "old", 1));
         addEvent(new ArtifactPushed(RECEIPTS, 1, "new", 1));
         addEvent(new ArtifactPushed(INVOICES, 0, "invoice", 1));

@@ -88,7 +88,7 @@ class LoadGeneratorTest {
                         writer,
                         0,
                         1)) {
-            writer.addEvent(new HistoryEvent.Started(clock.getStartMicros(), 0, 0, 0, true));
+            writer.addEvent(new HistoryEvent.Started(clock.getStartMicros(), 0, 0, 0, 0, true));
             load.getFinished().get(90, TimeUnit.SECONDS);
         } finally {
             server.stop(0);
