@@ -16,7 +16,8 @@ final class TimeBreakdown {
 
     void addResult(Attempt attempt) {
         long latencyMicros = Math.max(1, attempt.endMicros - attempt.scheduledMicros);
-        int bucket = Math.min(BUCKET_COUNT - 1, (int) (BUCKETS_PER_OCTAVE * Math.log(latencyMicros) / Math.log(2)));
+        int bucket =
+                Math.min(BUCKET_COUNT - 1, (int) (BUCKETS_PER_OCTAVE * Math.log((double) latencyMicros) / Math.log(2)));
         counts[bucket]++;
         long[] sums = sumsMicros[bucket];
         sums[0] += attempt.sentMicros - attempt.scheduledMicros;
