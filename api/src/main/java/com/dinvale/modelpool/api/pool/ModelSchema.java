@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.Durations;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import java.util.LinkedHashMap;
@@ -40,7 +41,8 @@ public final class ModelSchema {
     public static final List<AddedKey> ADDED_KEYS = List.of(
             new AddedKey("worker_selector", 2, model -> model.getWorkerSelectorCount() > 0),
             new AddedKey("batching", 2, model -> model.getMaxBatchSize() > 0),
-            new AddedKey("threads", 2, model -> model.getThreads() > 0));
+            new AddedKey("threads", 2, model -> model.getThreads() > 0),
+            new AddedKey("isolation", 2, model -> model.getIsolation() != Isolation.ISOLATION_DEFAULT));
 
     private static final List<String> KEYS = List.of(
             "name",
@@ -60,7 +62,8 @@ public final class ModelSchema {
             "prefetch",
             "worker_selector",
             "batching",
-            "threads");
+            "threads",
+            "isolation");
     /** The fallback is sent in a header. */
     private static final Pattern FALLBACK = Pattern.compile("[!-~]([ -~]{0,254}[!-~])?");
 
@@ -120,6 +123,11 @@ public final class ModelSchema {
         if (fields.hasKey("worker_selector")) {
             model.putAllWorkerSelector(WorkerLabels.validateLabels(
                     fields.getPath("worker_selector"), fields.getTextMapping("worker_selector")));
+        }
+        if (fields.hasKey("isolation")) {
+            boolean shared =
+                    fields.getChoice("isolation", List.of("process", "shared")).equals("shared");
+            model.setIsolation(shared ? Isolation.ISOLATION_SHARED : Isolation.ISOLATION_PROCESS);
         }
         model.setPrefetchDisabled(fields.hasKey("prefetch") && !fields.getBoolean("prefetch"));
         return model.build();
@@ -286,6 +294,9 @@ public final class ModelSchema {
         }
         if (model.getThreads() > 0) {
             entry.put("threads", model.getThreads());
+        }
+        if (model.getIsolation() != Isolation.ISOLATION_DEFAULT) {
+            entry.put("isolation", model.getIsolation() == Isolation.ISOLATION_SHARED ? "shared" : "process");
         }
         return entry;
     }

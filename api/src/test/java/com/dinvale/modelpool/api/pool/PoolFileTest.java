@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import java.nio.charset.Charset;
@@ -117,6 +118,18 @@ class PoolFileTest {
                 .hasMessageContaining("batching is true; expected a mapping with the keys max_batch_size");
         assertThatThrownBy(() -> PoolFile.parseYaml(text.replace("threads: 4", "threads: 1.5")))
                 .hasMessageContaining("models[m].threads is 1.5; expected a whole number from 1 to 256");
+    }
+
+    @Test
+    void readsAndFormatsIsolation() {
+        String text = "models: [{name: m, approved_digests: [], quota: {rate: 1}, isolation: Shared}]";
+        PoolFile pool = PoolFile.parseYaml(text);
+        assertThat(pool.models().getFirst().getIsolation()).isEqualTo(Isolation.ISOLATION_SHARED);
+        assertThat(PoolFile.parseYaml(pool.formatYaml())).isEqualTo(pool);
+        assertThat(PoolFile.parseYaml(text.replace("Shared", "process")).formatYaml())
+                .contains("isolation: process");
+        assertThatThrownBy(() -> PoolFile.parseYaml(text.replace("Shared", "none")))
+                .hasMessageContainingAll("models[m].isolation", "process", "shared");
     }
 
     @Test

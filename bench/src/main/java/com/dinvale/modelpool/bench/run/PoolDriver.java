@@ -293,6 +293,9 @@ public final class PoolDriver {
         if (group.standbyReplicas() != null) {
             model.put("standby_replicas", group.standbyReplicas());
         }
+        if (group.isolation() != null) {
+            model.put("isolation", group.isolation());
+        }
         if (group.prefetch() != null) {
             model.put("prefetch", group.prefetch());
         }

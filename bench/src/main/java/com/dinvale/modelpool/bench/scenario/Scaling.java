@@ -105,7 +105,8 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                 byCount || standby == null ? standby : Integer.valueOf(scaleUp(standby)),
                 group.prefetch(),
                 group.sizeP99Mib(),
-                group.loadMsPerMib());
+                group.loadMsPerMib(),
+                group.isolation());
     }
 
     private double scaleRate(double rate) {

@@ -45,6 +45,7 @@ public record Scenario(
      * @param sizeP99Mib the 99th percentile of log-normal sizes, whose median is {@code sizeMib}; 0 if all are equal
      * @param loadMsPerMib added to {@code loadMs}, whatever the size scale
      * @param prefetch null for the pool's default
+     * @param isolation null for the pool's default
      */
     public record ModelGroup(
             String name,
@@ -61,7 +62,8 @@ public record Scenario(
             @Nullable Integer standbyReplicas,
             @Nullable Boolean prefetch,
             double sizeP99Mib,
-            double loadMsPerMib) {
+            double loadMsPerMib,
+            @Nullable String isolation) {
         public boolean hasCriticalPriority() {
             return priority.equals("critical");
         }

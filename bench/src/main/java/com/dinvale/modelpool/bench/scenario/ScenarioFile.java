@@ -152,10 +152,11 @@ public final class ScenarioFile {
 
     private ModelGroup parseModel(Field model) {
         model.checkKeys(
-                "name count scale_count priority size_mib compute_ms load_ms load_ms_per_mib deadline_ms quota_rps reserve_slots min_replicas standby_replicas prefetch");
+                "name count scale_count priority size_mib compute_ms load_ms load_ms_per_mib deadline_ms quota_rps reserve_slots min_replicas standby_replicas prefetch isolation");
         Field name = model.getChild("name");
         Field priority = model.getChild("priority");
         Field standby = model.getChild("standby_replicas");
+        Field isolation = model.getChild("isolation");
         Field prefetch = model.getChild("prefetch");
         if (!name.readString().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
             throw name.createError("up to 100 letters, digits, dots, underscores and hyphens");
@@ -185,7 +186,8 @@ public final class ScenarioFile {
                         : standby.readInteger(0, MAX_COUNT),
                 prefetch.isAbsent() ? null : prefetch.readBoolean(true),
                 logNormal ? size.getChild("p99").readNumber(medianMib, 1e9) : 0,
-                model.getChild("load_ms_per_mib").readNumber(0, 1000, 0));
+                model.getChild("load_ms_per_mib").readNumber(0, 1000, 0),
+                isolation.isAbsent() ? null : isolation.readChoice(List.of("process", "shared"), label -> label));
         Set<String> names = new HashSet<>(Workload.listMemberNames(group));
         names.add(group.name());
         if (!Collections.disjoint(modelNames, names)) {

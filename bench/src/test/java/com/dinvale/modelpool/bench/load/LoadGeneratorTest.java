@@ -39,7 +39,8 @@ class LoadGeneratorTest {
             null,
             false,
             new Scenario.Pool(1, 1, 1, 1, 1, 0, null),
-            List.of(new Scenario.ModelGroup("m", 0, false, "standard", 1, 1, 1, 60_000, 100, 0, 0, null, null, 0, 0)),
+            List.of(new Scenario.ModelGroup(
+                    "m", 0, false, "standard", 1, 1, 1, 60_000, 100, 0, 0, null, null, 0, 0, null)),
             List.of(new Scenario.Traffic(
                     "m",
                     List.of(new Scenario.RateStep(0, 30)),
