@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.client;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.tensor.Parameter;
 import com.dinvale.modelpool.api.tensor.Tensor;
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
  * @param outputNames the outputs to return, or empty for all
  * @param timeout the longest time until the call ends, retries included
  * @param parameters for the model's program
+ * @param tenant empty for the tenant of the client key; another one needs a key that may name any tenant
+ * @param bulk whether the request gives way to the model's other requests
  */
 public record InferenceRequest(
         String model,
@@ -23,12 +26,17 @@ public record InferenceRequest(
         List<Tensor> inputs,
         List<String> outputNames,
         Duration timeout,
-        List<Parameter> parameters) {
+        List<Parameter> parameters,
+        String tenant,
+        boolean bulk) {
     private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
 
     public InferenceRequest {
         if (!timeout.isPositive() || timeout.compareTo(MAX_TIMEOUT) > 0) {
             throw new InvalidInputException("timeout " + timeout + " must be positive and at most " + MAX_TIMEOUT);
+        }
+        if (!tenant.isEmpty()) {
+            Caller.validateTenant("tenant", tenant);
         }
         inputs = List.copyOf(inputs);
         outputNames = List.copyOf(outputNames);
@@ -43,20 +51,39 @@ public record InferenceRequest(
         this(model, version, id, inputs, outputNames, timeout, List.of());
     }
 
+    public InferenceRequest(
+            String model,
+            String version,
+            String id,
+            List<Tensor> inputs,
+            List<String> outputNames,
+            Duration timeout,
+            List<Parameter> parameters) {
+        this(model, version, id, inputs, outputNames, timeout, parameters, "", false);
+    }
+
     public static InferenceRequest create(String model, List<Tensor> inputs, Duration timeout) {
         return new InferenceRequest(model, "", "", inputs, List.of(), timeout);
     }
 
     public InferenceRequest withVersion(String digest) {
-        return new InferenceRequest(model, digest, id, inputs, outputNames, timeout, parameters);
+        return new InferenceRequest(model, digest, id, inputs, outputNames, timeout, parameters, tenant, bulk);
     }
 
     public InferenceRequest withId(String requestId) {
-        return new InferenceRequest(model, version, requestId, inputs, outputNames, timeout, parameters);
+        return new InferenceRequest(model, version, requestId, inputs, outputNames, timeout, parameters, tenant, bulk);
+    }
+
+    public InferenceRequest withTenant(String name) {
+        return new InferenceRequest(model, version, id, inputs, outputNames, timeout, parameters, name, bulk);
+    }
+
+    public InferenceRequest withBulkPriority() {
+        return new InferenceRequest(model, version, id, inputs, outputNames, timeout, parameters, tenant, true);
     }
 
     public InferenceRequest withOutputNames(List<String> names) {
-        return new InferenceRequest(model, version, id, inputs, names, timeout, parameters);
+        return new InferenceRequest(model, version, id, inputs, names, timeout, parameters, tenant, bulk);
     }
 
     /** {@code value} is a boolean, an integer, a floating-point number or a string. */
@@ -77,7 +104,7 @@ public record InferenceRequest(
     private InferenceRequest withParameter(Parameter parameter) {
         List<Parameter> all =
                 Stream.concat(parameters.stream(), Stream.of(parameter)).toList();
-        return new InferenceRequest(model, version, id, inputs, outputNames, timeout, all);
+        return new InferenceRequest(model, version, id, inputs, outputNames, timeout, all, tenant, bulk);
     }
 
     private static void checkParameter(Parameter parameter, List<Tensor> inputs, List<String> outputNames) {

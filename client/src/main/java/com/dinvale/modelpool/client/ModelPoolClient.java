@@ -148,7 +148,7 @@ public final class ModelPoolClient implements AutoCloseable {
                 request.model(),
                 HttpMethod.POST.asciiName(),
                 path,
-                headerFields,
+                WireFormat.appendRequestFields(headerFields, request),
                 body,
                 startNanos,
                 request.timeout().toNanos());

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.client;
 
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
@@ -30,6 +31,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -43,6 +45,10 @@ final class WireFormat {
     static final AsciiString INFER_PATH = AsciiString.cached("/inference.GRPCInferenceService/ModelInfer");
     static final AsciiString HEALTH_PATH = AsciiString.cached("/inference.GRPCInferenceService/ServerLive");
 
+    private static final AsciiString TENANT = AsciiString.cached(Caller.TENANT_HEADER);
+    private static final AsciiString PRIORITY = AsciiString.cached(Caller.PRIORITY_HEADER);
+    private static final AsciiString BULK = AsciiString.cached("bulk");
+
     private WireFormat() {}
 
     static List<AsciiString> createHeaderFields(@Nullable String clientKey) {
@@ -51,6 +57,21 @@ final class WireFormat {
                         clientKey == null ? Stream.empty() : Stream.of("authorization", "Bearer " + clientKey))
                 .map(AsciiString::of)
                 .toList();
+    }
+
+    /** Returns {@code clientFields}, followed by the headers that depend on {@code request}. */
+    static List<AsciiString> appendRequestFields(List<AsciiString> clientFields, InferenceRequest request) {
+        if (request.tenant().isEmpty() && !request.bulk()) {
+            return clientFields;
+        }
+        List<AsciiString> fields = new ArrayList<>(clientFields);
+        if (!request.tenant().isEmpty()) {
+            Collections.addAll(fields, TENANT, AsciiString.of(request.tenant()));
+        }
+        if (request.bulk()) {
+            Collections.addAll(fields, PRIORITY, BULK);
+        }
+        return fields;
     }
 
     /** Decodes a result with an output and a failure, neither of which a health call returns, to warm that code up. */

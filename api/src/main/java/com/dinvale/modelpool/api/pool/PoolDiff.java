@@ -36,9 +36,12 @@ public final class PoolDiff {
 
     /** As the other overload, at the cost of what has changed between two related snapshots. */
     public static List<String> describeChanges(PolicySnapshot before, PolicySnapshot after) {
-        return describeChanges(
+        List<String> lines = new ArrayList<>(describeChanges(
                 before.compareModels(after).changed(),
-                after.compareModels(before).changed());
+                after.compareModels(before).changed()));
+        lines.addAll(TenantSchema.describeChanges(
+                before.getPolicy().getTenantsList(), after.getPolicy().getTenantsList()));
+        return lines;
     }
 
     private static void describeModelChanges(ModelPolicy before, ModelPolicy after, List<String> lines) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.TenantPolicy;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,7 +40,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param revision the revision that the file was read at
  * @param models after parsing, they lack what only the store knows: artifact sizes, manifest hashes and derived memory
  */
-public record PoolFile(OptionalLong revision, List<ModelPolicy> models) {
+public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<TenantPolicy> tenants) {
     public static final int MAX_BYTES = 16 << 20;
     public static final int MAX_MODELS = 20_000;
 
@@ -130,10 +131,11 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models) {
     }
 
     private static PoolFile parseTree(@Nullable Object tree) {
-        Fields fields = new Fields("", tree, List.of("revision", "models"));
+        Fields fields = new Fields("", tree, List.of("revision", "models", "tenants"));
         List<ModelPolicy> models = new ArrayList<>();
         Set<String> names = new HashSet<>();
-        for (Object entry : fields.getList("models", MAX_MODELS)) {
+        boolean hasTenants = fields.hasKey("tenants");
+        for (Object entry : hasTenants && !fields.hasKey("models") ? List.of() : fields.getList("models", MAX_MODELS)) {
             ModelPolicy model = ModelSchema.parseModel(models.size(), entry);
             if (!names.add(model.getName())) {
                 throw new InvalidInputException(
@@ -145,7 +147,10 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models) {
                 fields.hasKey("revision")
                         ? OptionalLong.of(fields.getWholeNumber("revision", 0, Long.MAX_VALUE))
                         : OptionalLong.empty(),
-                List.copyOf(models));
+                List.copyOf(models),
+                hasTenants
+                        ? TenantSchema.parseTenants(fields.getList("tenants", TenantSchema.MAX_TENANTS))
+                        : List.of());
     }
 
     /** Returns the file as maps, lists and scalars. */
@@ -153,6 +158,9 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models) {
         Map<String, Object> tree = new LinkedHashMap<>();
         revision.ifPresent(value -> tree.put("revision", value));
         tree.put("models", models.stream().map(ModelSchema::formatModel).toList());
+        if (!tenants.isEmpty()) {
+            tree.put("tenants", tenants.stream().map(TenantSchema::formatTenant).toList());
+        }
         return tree;
     }
 

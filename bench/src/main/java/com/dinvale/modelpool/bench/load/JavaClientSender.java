@@ -46,7 +46,8 @@ final class JavaClientSender implements Sender {
                         call.modelName,
                         List.of(Tensor.createBytes("input", ByteBufUtil.getBytes(call.service.createPayload(call)))),
                         Duration.ofNanos(1000 * timeoutMicros))
-                .withId(call.requestId);
+                .withId(call.requestId)
+                .withTenant(call.tenant > 0 ? call.formatTenant() : "");
         client.inferAsync(request).whenCompleteAsync((reply, failure) -> completeCall(call, reply), loop);
     }
 

@@ -94,7 +94,7 @@ public final class LocalRun {
                         settings.extensionS(),
                         endpoints.size())
                 .applyTo(source);
-        checkScenario(scenario, protocol, !external);
+        checkScenario(scenario, !external);
         Scenario.Pool pool = scenario.pool();
         directory = createOutputDirectory(outputDirectory);
         List<String> notes = new ArrayList<>();
@@ -173,12 +173,7 @@ public final class LocalRun {
     }
 
     /** Refuses a scaled scenario that could not be run, without starting anything. Returns its models. */
-    public static Workload checkScenario(Scenario scenario, Protocol protocol, boolean startsPool) {
-        if (protocol == Protocol.JAVA_CLIENT
-                && scenario.traffic().stream().anyMatch(traffic -> traffic.tenants() != null)) {
-            throw new InvalidInputException(
-                    "the scenario has tenants, which --protocol java-client cannot send; use grpc, rest or proxy");
-        }
+    public static Workload checkScenario(Scenario scenario, boolean startsPool) {
         Workload workload = new Workload(scenario, 1, "wait");
         if (startsPool) {
             PoolDriver.checkPool(workload);

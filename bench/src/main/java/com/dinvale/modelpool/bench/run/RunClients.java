@@ -82,6 +82,8 @@ public final class RunClients implements AutoCloseable {
                         Json.MAPPER.writeValueAsString(Map.of(
                                 "name",
                                 "bench-" + UUID.randomUUID(),
+                                "any_tenant",
+                                traffic.tenants() != null,
                                 "models",
                                 models.size() > MAX_NAMED_MODELS ? List.of("*") : models))));
                 return Objects.requireNonNull(reply.get()).status() < 500;

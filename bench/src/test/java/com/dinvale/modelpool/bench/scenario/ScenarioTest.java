@@ -95,10 +95,8 @@ class ScenarioTest {
 
     @Test
     void everyBuiltInScenarioMakesAValidPool() {
-        ScenarioFile.BUILT_IN_NAMES.forEach(
-                name -> LocalRun.checkScenario(scaleScenario(name, 0.25, 1), Protocol.GRPC, true));
-        assertThatThrownBy(() ->
-                        LocalRun.checkScenario(readText(MINIMAL.replace("Bulk", "critical")), Protocol.GRPC, true))
+        ScenarioFile.BUILT_IN_NAMES.forEach(name -> LocalRun.checkScenario(scaleScenario(name, 0.25, 1), true));
+        assertThatThrownBy(() -> LocalRun.checkScenario(readText(MINIMAL.replace("Bulk", "critical")), true))
                 .hasMessageContaining("no valid pool")
                 .hasMessageContaining("reserve");
     }

@@ -21,10 +21,10 @@ public final class ApplyCommand extends ChangeCommand {
             description = "YAML or JSON; - is standard input.")
     Path file = Path.of("");
 
-    @Option(names = "--prune", description = "Remove the models that the file lacks.")
+    @Option(names = "--prune", description = "Remove the models and tenants that the file lacks.")
     boolean prune;
 
-    @Option(names = "--merge", description = "Add or change only the file's models, and keep all others.")
+    @Option(names = "--merge", description = "Add or change only the file's models and tenants, and keep all others.")
     boolean merge;
 
     @Option(names = "--reapprove", description = "Allow digests that were revoked.")

@@ -14,8 +14,8 @@ final class CredentialCommands {
         /** Returns {@code key} or {@code token}, from which the paths and the fields of the admin API derive. */
         String getKind();
 
-        /** Returns the field that says what a credential allows. */
-        String getScopeField();
+        /** Returns the fields that {@code list} shows. */
+        String[] listColumns();
     }
 
     @Command(name = "list", description = "List the ${PARENT-COMMAND-NAME}.")
@@ -27,7 +27,7 @@ final class CredentialCommands {
         @Override
         protected void runCommand(AdminClient client) {
             String collection = parent.getKind() + "s";
-            printTable(client.getJson("/v1/" + collection), collection, "name", parent.getScopeField());
+            printTable(client.getJson("/v1/" + collection), collection, parent.listColumns());
         }
     }
 

@@ -2,9 +2,11 @@ package com.dinvale.modelpool.cli.admin;
 
 import com.dinvale.modelpool.api.pool.PoolDiff;
 import com.dinvale.modelpool.api.pool.PoolFile;
+import com.dinvale.modelpool.api.pool.TenantSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,11 +44,14 @@ public final class DiffCommand extends AdminCommand {
                     + "; 'apply' will refuse it");
         }
         Set<String> names = proposed.models().stream().map(ModelPolicy::getName).collect(Collectors.toSet());
-        List<String> changes = PoolDiff.describeChanges(
+        List<String> changes = new ArrayList<>(PoolDiff.describeChanges(
                 current.models().stream()
                         .filter(model -> !merge || names.contains(model.getName()))
                         .toList(),
-                proposed.models());
+                proposed.models()));
+        changes.addAll(TenantSchema.describeChanges(
+                current.tenants(),
+                merge ? TenantSchema.mergeTenants(current.tenants(), proposed.tenants()) : proposed.tenants()));
         printResult(
                 Map.of("revision", revision, "changes", changes),
                 changes.isEmpty()

@@ -52,7 +52,11 @@ abstract class EditCommand extends ChangeCommand {
                 .toList();
         checkEdit(client, pool.models(), models);
         return sendChange(
-                client, "/v1/pool", new PoolFile(pool.revision(), models).formatJson(), pool.revision(), options);
+                client,
+                "/v1/pool",
+                new PoolFile(pool.revision(), models, pool.tenants()).formatJson(),
+                pool.revision(),
+                options);
     }
 
     private AdminReply editModel(

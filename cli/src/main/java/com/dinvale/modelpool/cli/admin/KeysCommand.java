@@ -2,8 +2,10 @@ package com.dinvale.modelpool.cli.admin;
 
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -27,9 +29,29 @@ public final class KeysCommand implements CredentialCommands.Parent {
                 description = "Models that the key may call; '*' is every model.")
         List<String> models = new ArrayList<>();
 
+        @Option(
+                names = "--tenant",
+                paramLabel = "TENANT",
+                description = "The tenant of its requests. Default: the key's name.")
+        @Nullable
+        String tenant;
+
+        @Option(
+                names = "--any-tenant",
+                description =
+                        "Let each request name its tenant in the header modelpool-tenant, as a backend service does.")
+        boolean anyTenant;
+
         @Override
         protected void runCommand(AdminClient client) {
-            createSecret(client, "/v1/keys", Map.of("name", name, "models", models), "key");
+            Map<String, Object> body = new HashMap<>(Map.of("name", name, "models", models));
+            if (tenant != null) {
+                body.put("tenant", tenant);
+            }
+            if (anyTenant) {
+                body.put("any_tenant", true);
+            }
+            createSecret(client, "/v1/keys", body, "key");
         }
     }
 
@@ -39,7 +61,7 @@ public final class KeysCommand implements CredentialCommands.Parent {
     }
 
     @Override
-    public String getScopeField() {
-        return "models";
+    public String[] listColumns() {
+        return new String[] {"name", "models", "tenant", "any_tenant"};
     }
 }

@@ -36,7 +36,7 @@ public final class TokensCommand implements CredentialCommands.Parent {
     }
 
     @Override
-    public String getScopeField() {
-        return "role";
+    public String[] listColumns() {
+        return new String[] {"name", "role"};
     }
 }

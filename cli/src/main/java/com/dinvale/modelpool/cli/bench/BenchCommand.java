@@ -106,7 +106,7 @@ public final class BenchCommand implements Callable<Integer> {
                             settings.extensionS(),
                             endpoints.size())
                     .applyTo(scenario);
-            Workload workload = LocalRun.checkScenario(scaled, settings.selectProtocol(scenario), endpoints.isEmpty());
+            Workload workload = LocalRun.checkScenario(scaled, endpoints.isEmpty());
             System.out.printf(
                     Locale.ROOT,
                     "%s is valid: %d workers, %d gateways, %d models, up to %.0f requests/s, %d events in %.0f s%n",

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller.admin;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.pool.ModelSchema;
@@ -29,7 +30,7 @@ public final class CredentialRoutes {
 
     record TokenView(String name, String role) {}
 
-    record KeyView(String name, List<String> models) {}
+    record KeyView(String name, List<String> models, String tenant, boolean anyTenant) {}
 
     public CredentialRoutes(StateWriter writer, StoreAccessRoutes storeRoutes) {
         this.storeRoutes = storeRoutes;
@@ -58,7 +59,11 @@ public final class CredentialRoutes {
                 _ -> CompletableFuture.completedFuture(Map.of(
                         "keys",
                         writer.getState().policy().getPolicy().getClientKeysList().stream()
-                                .map(key -> new KeyView(key.getName(), List.copyOf(key.getModelsList())))
+                                .map(key -> new KeyView(
+                                        key.getName(),
+                                        List.copyOf(key.getModelsList()),
+                                        key.getTenant().isEmpty() ? key.getName() : key.getTenant(),
+                                        key.getAnyTenant()))
                                 .toList())));
         routes.addRoute(
                 "POST",
@@ -158,11 +163,21 @@ public final class CredentialRoutes {
                 .map(model -> model.stringValue("").equals("*") ? "*" : parseName("models", model))
                 .distinct()
                 .toList();
+        JsonNode tenant = body.path("tenant");
+        JsonNode anyTenant = body.path("any_tenant");
+        if (!tenant.isMissingNode() && !tenant.isString()) {
+            throw new InvalidInputException("tenant is " + tenant + "; expected a string");
+        }
+        if (!anyTenant.isMissingNode() && !anyTenant.isBoolean()) {
+            throw new InvalidInputException("any_tenant is " + anyTenant + "; expected true or false");
+        }
         String secret = SecretFiles.generateToken();
         ClientKey key = ClientKey.newBuilder()
                 .setName(name)
                 .setKeySha256(RootToken.hashSecret(secret))
                 .addAllModels(models)
+                .setTenant(tenant.isMissingNode() ? "" : Caller.validateTenant("tenant", tenant.stringValue()))
+                .setAnyTenant(anyTenant.booleanValue(false))
                 .build();
         return writer.commitChange(request.author(), state -> {
                     Policy policy = state.policy().getPolicy();

@@ -284,6 +284,8 @@ record ForcedRestore(
                 newest.policy().getPolicy().toBuilder()
                         .clearModels()
                         .addAllModels(restored.getModelsList())
+                        .clearTenants()
+                        .addAllTenants(restored.getTenantsList())
                         .build(),
                 Author.ROOT,
                 "restore the models of revision " + restored.getRevision());

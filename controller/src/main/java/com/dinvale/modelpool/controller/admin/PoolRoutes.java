@@ -13,6 +13,7 @@ import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.TenantPolicy;
 import com.dinvale.modelpool.api.proto.UnacknowledgedChange;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.Author;
@@ -113,6 +114,7 @@ public final class PoolRoutes {
                 return createChange(
                         request,
                         backup.selectModels(state, request.hasFlag("reapprove")),
+                        backup.state().policy().getPolicy().getTenantsList(),
                         backup.state(),
                         new ChangeScope.WholePool());
             });
@@ -138,7 +140,8 @@ public final class PoolRoutes {
                 .thenApplyAsync(
                         state -> new PoolFile(
                                         OptionalLong.of(state.policy().getRevision()),
-                                        state.policy().getPolicy().getModelsList())
+                                        state.policy().getPolicy().getModelsList(),
+                                        state.policy().getPolicy().getTenantsList())
                                 .formatTree(),
                         executor);
     }
@@ -196,10 +199,12 @@ public final class PoolRoutes {
             throw new InvalidInputException("merge and prune exclude each other, because a merge removes no model");
         }
         return replacePool(request, () -> {
-            List<ModelPolicy> models = PoolFile.parseJson(readBody(request)).models();
+            PoolFile file = PoolFile.parseJson(readBody(request));
+            List<ModelPolicy> models = file.models();
             return createChange(
                     request,
                     models,
+                    file.tenants(),
                     null,
                     request.hasFlag("merge")
                             ? new ChangeScope.Merge(
@@ -219,6 +224,7 @@ public final class PoolRoutes {
                 () -> createChange(
                         request,
                         List.of(ModelEntry.parseJson(name, readBody(request))),
+                        List.of(),
                         null,
                         new ChangeScope.SingleModel(name, termStartRevision)));
     }
@@ -229,6 +235,7 @@ public final class PoolRoutes {
         return replacePool(
                         request,
                         () -> new PoolChange(
+                                List.of(),
                                 List.of(),
                                 parseIfMatch(request.ifMatch()),
                                 true,
@@ -253,9 +260,14 @@ public final class PoolRoutes {
     }
 
     private static PoolChange createChange(
-            AdminRequest request, List<ModelPolicy> models, @Nullable ReplicatedState backup, ChangeScope scope) {
+            AdminRequest request,
+            List<ModelPolicy> models,
+            List<TenantPolicy> tenants,
+            @Nullable ReplicatedState backup,
+            ChangeScope scope) {
         return new PoolChange(
                 models,
+                tenants,
                 parseIfMatch(request.ifMatch()),
                 request.hasFlag("prune"),
                 request.hasFlag("reapprove"),

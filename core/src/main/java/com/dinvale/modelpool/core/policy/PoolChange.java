@@ -3,12 +3,14 @@ package com.dinvale.modelpool.core.policy;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.pool.PoolFile;
+import com.dinvale.modelpool.api.pool.TenantSchema;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelPolicyOrBuilder;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.Revocation;
+import com.dinvale.modelpool.api.proto.TenantPolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A request to replace the pool, or some of its models.
  *
  * @param models as parsed from a pool file
+ * @param tenants replace the pool's if {@code scope} is the whole pool, and are merged into them otherwise
  * @param expectedRevision from {@code If-Match}
  * @param prune allows models to be dropped
  * @param reapprove allows revoked digests to return
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record PoolChange(
         List<ModelPolicy> models,
+        List<TenantPolicy> tenants,
         OptionalLong expectedRevision,
         boolean prune,
         boolean reapprove,
@@ -37,7 +41,7 @@ public record PoolChange(
     private static final long RUNTIME_OVERHEAD_BYTES = 256L << 20;
 
     public PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision, boolean prune, boolean reapprove) {
-        this(models, expectedRevision, prune, reapprove, null, new ChangeScope.WholePool());
+        this(models, List.of(), expectedRevision, prune, reapprove, null, new ChangeScope.WholePool());
     }
 
     /** The pool is not at the expected revision. */
@@ -55,6 +59,14 @@ public record PoolChange(
             throw new ChangeRefusedException("models lacks " + dropped.size() + " of the pool's models ("
                     + String.join(", ", dropped.stream().limit(10).toList()) + (dropped.size() > 10 ? ", ..." : "")
                     + "); dropping a model needs prune");
+        }
+        List<String> droppedTenants = scope instanceof ChangeScope.WholePool
+                ? TenantSchema.listDroppedNames(current.getPolicy().getTenantsList(), tenants)
+                : List.of();
+        if (!prune && !droppedTenants.isEmpty()) {
+            throw new ChangeRefusedException(
+                    "tenants lacks " + droppedTenants.size() + " of the pool's tenants, such as '"
+                            + droppedTenants.getFirst() + "'; dropping a tenant needs prune");
         }
         if (!reapprove) {
             checkRevocations(current, revocations);
@@ -94,7 +106,22 @@ public record PoolChange(
             throw new ChangeRefusedException("the pool would have "
                     + next.getPolicy().getModelsCount() + " models; the limit is " + PoolFile.MAX_MODELS);
         }
-        return next;
+        return applyTenants(next);
+    }
+
+    private PolicySnapshot applyTenants(PolicySnapshot current) {
+        List<TenantPolicy> before = current.getPolicy().getTenantsList();
+        List<TenantPolicy> after = scope instanceof ChangeScope.WholePool
+                ? tenants
+                : tenants.isEmpty() ? before : TenantSchema.mergeTenants(before, tenants);
+        if (after.size() > TenantSchema.MAX_TENANTS) {
+            throw new ChangeRefusedException(
+                    "the pool would list " + after.size() + " tenants; the limit is " + TenantSchema.MAX_TENANTS);
+        }
+        return after.equals(before)
+                ? current
+                : current.replaceSettings(
+                        current.getPolicy().toBuilder().clearTenants().addAllTenants(after));
     }
 
     /** Returns the artifacts that {@code policy} approves, by digest. */

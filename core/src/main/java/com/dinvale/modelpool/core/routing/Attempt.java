@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.routing;
 
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Completed;
@@ -114,11 +115,14 @@ final class Attempt<P> {
                 - (long) (THRESHOLDS.maxWaitShare()
                         * (double) Math.min(model.serviceTime.getMeanNanos(), deadlineNanos - sentNanos));
         DispatchMode mode = call.criteria.isExclusiveOnly() ? DispatchMode.START_EXCLUSIVE : target.mode();
+        Caller caller = call.getBatchingCaller(replica);
         Dispatch.Builder dispatch = replica.createDispatch()
                 .setMode(mode)
                 .setResultCreditBytes(call.getResultCreditBytes())
                 .setUnbatched(call.unbatched)
-                .setCaller(call.getBatchingCaller(replica))
+                .setCaller(caller.keyName())
+                .setTenant(caller.tenant())
+                .setBulk(caller.bulk())
                 .setSentNanos(sentNanos)
                 .setWaitingCount(call.queue.countCalls())
                 .setMaxWaitNanos(Math.min(target.maxWaitNanos(), lastStartNanos - sentNanos));

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.routing;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Durations;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
@@ -325,11 +326,11 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         }
     }
 
-    /** Returns what the requests of a batch must have in common: a program never gets two callers' rows in one request. */
-    String getBatchingCaller(Replica replica) {
+    /** Returns what the requests of a batch must have in common: a program never gets the rows of two keys or tenants in one request. */
+    Caller getBatchingCaller(Replica replica) {
         return switch (replica.version.getRuntime()) {
-            case "onnx", "synthetic" -> "";
-            default -> caller.getCallerName();
+            case "onnx", "synthetic" -> Caller.ANONYMOUS;
+            default -> caller.getCaller();
         };
     }
 

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.routing;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Failure;
 
 /**
@@ -19,9 +20,8 @@ public interface InferenceCall<P> {
         return false;
     }
 
-    /** Returns the name of the sender's client key; empty without one. */
-    default String getCallerName() {
-        return "";
+    default Caller getCaller() {
+        return Caller.ANONYMOUS;
     }
 
     long getArrivalNanos();

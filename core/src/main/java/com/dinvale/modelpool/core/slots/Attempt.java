@@ -42,7 +42,9 @@ abstract class Attempt<P> {
     boolean canShareBatch(Attempt<P> other) {
         return !dispatch.getUnbatched()
                 && !other.dispatch.getUnbatched()
-                && dispatch.getCaller().equals(other.dispatch.getCaller());
+                && dispatch.getCaller().equals(other.dispatch.getCaller())
+                && dispatch.getTenant().equals(other.dispatch.getTenant())
+                && dispatch.getBulk() == other.dispatch.getBulk();
     }
 
     /** Returns how long its batch may be expected to take. A gateway breaks up a slow batch after half of the attempt's time. */

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.routing.VirtualPool.Request;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gateways in front of replicas whose batches take 20 ms, whatever their size. */
 class BatchRoutingTest {
@@ -114,12 +116,14 @@ class BatchRoutingTest {
         }
     }
 
-    @Test
-    void requestsOfDifferentKeysNeverShareABatch() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestsOfDifferentKeysOrTenantsNeverShareABatch(boolean sameKey) {
         addModel(Priority.BULK, 16, 1, 1, 1);
         List<Request> requests = new ArrayList<>();
         for (int index = 0; index < 13; index++) {
-            pool.nextCallerName = "key-" + index % 3;
+            String name = "key-" + index % 3;
+            pool.nextCaller = new Caller(sameKey ? "backend" : name, "acme", sameKey ? name : "acme", false);
             requests.add(pool.sendRequest(0, "model"));
         }
         pool.clock.advanceBy(SECOND);
@@ -128,7 +132,9 @@ class BatchRoutingTest {
                         .collect(groupingBy(
                                 request -> request.lastStartNanos,
                                 TreeMap::new,
-                                mapping(request -> request.callerName, toList())))
+                                mapping(
+                                        request -> sameKey ? request.caller.tenant() : request.caller.keyName(),
+                                        toList())))
                         .values())
                 .containsExactly(List.of("key-0"), nCopies(4, "key-1"), nCopies(4, "key-2"), nCopies(4, "key-0"));
     }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.routing;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
@@ -59,7 +60,7 @@ final class VirtualPool {
     LongSupplier oneWayNanos = () -> 150_000;
     PolicySnapshot policy = PolicySnapshot.NONE;
     ReplicaCrash.Cause crashCause = ReplicaCrash.Cause.EXIT;
-    String nextCallerName = "";
+    Caller nextCaller = Caller.ANONYMOUS;
     long crashDelayNanos = MILLISECOND;
 
     VirtualPool(int gatewayCount, boolean hedging, long seed) {
@@ -153,7 +154,7 @@ final class VirtualPool {
         Failure failure;
 
         String digest = "";
-        final String callerName = nextCallerName;
+        final Caller caller = nextCaller;
         long latencyNanos = Long.MAX_VALUE;
         int replyCount;
         int executionCount;
@@ -202,8 +203,8 @@ final class VirtualPool {
         }
 
         @Override
-        public String getCallerName() {
-            return callerName;
+        public Caller getCaller() {
+            return caller;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.PolicySnapshot;
@@ -29,11 +30,11 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
     private final String modelName;
     private final String modelVersion;
     private final long arrivalNanos;
-    private final @Nullable String clientKey;
-    /** The revision under which the connection's loop has accepted {@link #clientKey}. */
+    private final RequestHeaders headers;
+    private final Caller caller;
+    /** The revision under which the connection's loop has accepted the key in {@link #headers}. */
     private final long checkedRevision;
 
-    private final boolean duplicate;
     private final boolean needsSignature;
     private final ModelAccount account;
     private final boolean early;
@@ -57,6 +58,7 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
             ClientConnection connection,
             RequestCodec codec,
             RequestHeaders headers,
+            Caller caller,
             long arrivalNanos,
             long checkedRevision,
             ModelAccount account,
@@ -71,8 +73,8 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
         state = connection.state;
         modelName = codec.getModelName();
         modelVersion = codec.getModelVersion();
-        clientKey = headers.clientKey();
-        duplicate = headers.duplicate();
+        this.headers = headers;
+        this.caller = caller;
         needsSignature = codec.needsSignature();
         timeoutNanos = call.getTimeoutNanos();
     }
@@ -163,7 +165,7 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
         PolicySnapshot policy = state.backend.getPolicy();
         Failure denial = policy.getRevision() == checkedRevision
                 ? null
-                : state.routingLoop.clientKeys.checkAccess(policy, clientKey, modelName);
+                : state.routingLoop.clientKeys.checkCall(policy, headers, modelName);
         if (denial != null) {
             state.invalidRequestCount.increment();
             onFailure(
@@ -274,7 +276,7 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
         releaseAttachedInputs();
         releasePermit(true);
         // A duplicate gets only spare tokens, so its refusal says nothing about first attempts.
-        if (!duplicate && failure.reason() == Reason.QUOTA_EXCEEDED) {
+        if (!isDuplicate() && failure.reason() == Reason.QUOTA_EXCEEDED) {
             account.uploadPermits.recordQuotaRefusal(failure, connection.getNanos());
         }
         runOnConnection(new Refusal(this, failure, admitted ? trace : null));
@@ -306,12 +308,12 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
     }
 
     @Override
-    public String getCallerName() {
-        return state.routingLoop.clientKeys.findKeyName(state.backend.getPolicy(), clientKey);
+    public Caller getCaller() {
+        return caller;
     }
 
     @Override
     public boolean isDuplicate() {
-        return duplicate;
+        return headers.duplicate();
     }
 }

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.HeaderValues;
@@ -12,6 +13,7 @@ import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,7 @@ final class ClientKeys {
     private static final Failure UNKNOWN_KEY = Failure.createInvalid(
             Reason.UNAUTHENTICATED, "the key in the header 'Authorization' is not a client key of the pool");
 
-    private record Grant(String keyName, Set<String> models) {}
+    private record Grant(String keyName, Set<String> models, String tenant, boolean anyTenant) {}
 
     private final KeyMode mode;
     private final MessageDigest sha256 = Digests.createSha256();
@@ -72,10 +74,34 @@ final class ClientKeys {
                         "client key '" + grant.keyName() + "' does not name model '" + modelName + "'");
     }
 
-    /** Returns the name of {@code key}; an empty string if there is no key, or keys are ignored. */
-    String findKeyName(PolicySnapshot policy, @Nullable String key) {
-        Grant grant = key == null || mode == KeyMode.IGNORED ? null : findGrant(policy, key);
-        return grant == null ? "" : grant.keyName();
+    /** As {@link #checkAccess}, for an inference request, whose key must also be allowed to name its tenant. */
+    @Nullable
+    Failure checkCall(PolicySnapshot policy, RequestHeaders headers, @Nullable String modelName) {
+        Failure denial = checkAccess(policy, headers.clientKey(), modelName);
+        Grant grant = denial != null || headers.tenant() == null ? null : findGrant(policy, headers);
+        return grant == null || grant.anyTenant() || grant.tenant().equals(headers.tenant())
+                ? denial
+                : Failure.createInvalid(
+                        Reason.FORBIDDEN,
+                        "client key '" + grant.keyName() + "' belongs to tenant '" + grant.tenant()
+                                + "' and cannot name tenant '" + headers.tenant()
+                                + "'; that needs a key created with --any-tenant");
+    }
+
+    /** Returns the sender of a request that {@link #checkCall} has accepted. Without a key, it may name any tenant. */
+    Caller identifyCaller(PolicySnapshot policy, RequestHeaders headers) {
+        Grant grant = findGrant(policy, headers);
+        String keyTenant = grant == null ? "" : grant.tenant();
+        return new Caller(
+                grant == null ? "" : grant.keyName(),
+                keyTenant,
+                Objects.requireNonNullElse(headers.tenant(), keyTenant),
+                headers.bulk());
+    }
+
+    private @Nullable Grant findGrant(PolicySnapshot policy, RequestHeaders headers) {
+        String key = headers.clientKey();
+        return key == null || mode == KeyMode.IGNORED ? null : findGrant(policy, key);
     }
 
     private boolean isKeyRequired(PolicySnapshot policy) {
@@ -96,7 +122,13 @@ final class ClientKeys {
             lastKey = null;
             grantsByHash.clear();
             for (ClientKey entry : policy.getPolicy().getClientKeysList()) {
-                grantsByHash.put(entry.getKeySha256(), new Grant(entry.getName(), Set.copyOf(entry.getModelsList())));
+                grantsByHash.put(
+                        entry.getKeySha256(),
+                        new Grant(
+                                entry.getName(),
+                                Set.copyOf(entry.getModelsList()),
+                                entry.getTenant().isEmpty() ? entry.getName() : entry.getTenant(),
+                                entry.getAnyTenant()));
             }
         }
         if (key != lastKey) {

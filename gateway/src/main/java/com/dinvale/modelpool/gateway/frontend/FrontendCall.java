@@ -3,6 +3,7 @@ package com.dinvale.modelpool.gateway.frontend;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Durations;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -81,6 +82,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private long policyRevision;
 
     private @Nullable ModelPolicy model;
+    private Caller caller = Caller.ANONYMOUS;
     private int maxRequestBytes = Limits.MAX_REQUEST_BYTES;
     private @Nullable BackendCall backendCall;
     private Scheduler.@Nullable Timer stepTimer;
@@ -131,14 +133,13 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         model = policy.findModel(modelName);
         memory.setModel(model);
         maxRequestBytes = getMaxRequestBytes(model);
-        Failure denial = connection
-                .getLoop()
-                .clientKeys
-                .checkAccess(policy, headers.clientKey(), modelName.isEmpty() ? null : modelName);
+        ClientKeys clientKeys = connection.getLoop().clientKeys;
+        Failure denial = clientKeys.checkCall(policy, headers, modelName.isEmpty() ? null : modelName);
         if (denial != null) {
             denyCall(denial);
             return false;
         }
+        caller = clientKeys.identifyCaller(policy, headers);
         return checkBodySize(
                 Math.max(body.getAnnouncedBytes(), memory.getBuffer().readableBytes()));
     }
@@ -168,8 +169,8 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         connection.queryBackend(
                 () -> {
                     PolicySnapshot policy = state.backend.getPolicy();
-                    Failure keyDenial = state.routingLoop.clientKeys.checkAccess(
-                            policy, headers.clientKey(), deniedModel.isEmpty() ? null : deniedModel);
+                    Failure keyDenial = state.routingLoop.clientKeys.checkCall(
+                            policy, headers, deniedModel.isEmpty() ? null : deniedModel);
                     boolean stillDenied = keyDenial != null
                             || (denial.reason() == Reason.TOO_LARGE
                                     && getMaxRequestBytes(policy.findModel(deniedModel)) == checkedLimitBytes);
@@ -234,7 +235,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
 
     private BackendCall createBackendCall(boolean early) {
         backendCall = new BackendCall(
-                this, connection, codec, headers, arrivalNanos, policyRevision, memory.getAccount(), early);
+                this, connection, codec, headers, caller, arrivalNanos, policyRevision, memory.getAccount(), early);
         return backendCall;
     }
 
@@ -475,6 +476,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
             CallRecord call = new CallRecord(
                     modelName,
                     model,
+                    caller,
                     codec.getRequestId(),
                     reason,
                     reason == null ? resultDigest : "",

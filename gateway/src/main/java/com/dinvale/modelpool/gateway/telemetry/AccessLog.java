@@ -84,6 +84,8 @@ public final class AccessLog implements Consumer<CallRecord> {
     private static Map<String, Object> listFields(CallRecord call, long omittedCount) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("model", call.modelName());
+        fields.put("tenant", call.caller().tenant());
+        fields.put("key", call.caller().keyName());
         fields.put("id", call.requestId());
         fields.put("outcome", call.getOutcome());
         fields.put("reason", Objects.toString(call.reason(), ""));

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.gateway.telemetry;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record CallRecord(
         String modelName,
         @Nullable ModelPolicy model,
+        Caller caller,
         String requestId,
         @Nullable Reason reason,
         String digest,

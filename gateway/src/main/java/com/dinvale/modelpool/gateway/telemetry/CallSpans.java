@@ -79,6 +79,8 @@ public final class CallSpans implements Consumer<CallRecord>, AutoCloseable {
         if (span.isRecording()) {
             span.updateName(call.model() == null ? "infer" : "infer " + call.modelName())
                     .setAttribute("modelpool.model", call.modelName())
+                    .setAttribute("modelpool.tenant", call.caller().tenant())
+                    .setAttribute("modelpool.key", call.caller().keyName())
                     .setAttribute("modelpool.id", call.requestId())
                     .setAttribute("modelpool.outcome", call.getOutcome())
                     .setAttribute("modelpool.digest", call.digest())

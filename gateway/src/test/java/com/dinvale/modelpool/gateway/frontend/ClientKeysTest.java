@@ -48,6 +48,38 @@ class ClientKeysTest {
                 .statusCode();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "own, modelpool-tenant, acme, 200, ''",
+        "own, modelpool-tenant, other, 403, belongs to tenant 'acme'",
+        "plain, modelpool-tenant, name-of-echo, 200, ''",
+        "plain, modelpool-tenant, acme, 403, --any-tenant",
+        "any, modelpool-tenant, a@b.c, 200, ''",
+        "any, modelpool-tenant, a b, 400, U+0020 at index 1",
+        "any, modelpool-tenant, LONG, 400, 129 characters",
+        "any, modelpool-priority, bulk, 200, ''",
+        "any, modelpool-priority, critical, 200, ''",
+        "any, modelpool-priority, low, 400, one of bulk"
+    })
+    void checksTenantAndPriority(String key, String header, String value, int status, String message) {
+        fixture.setClientKeys(
+                createKey("plain", "echo"),
+                createKey("own", "*").toBuilder()
+                        .setName("own")
+                        .setTenant("acme")
+                        .build(),
+                createKey("any", "*").toBuilder()
+                        .setName("any")
+                        .setAnyTenant(true)
+                        .build());
+        var reply = fixture.send(fixture.createRequest("/v2/models/echo/infer")
+                .header("Authorization", "Bearer " + key)
+                .header(header, value.replace("LONG", "x".repeat(129)))
+                .POST(BodyPublishers.ofString(RestProtocolTest.BODY)));
+        assertThat(reply.statusCode()).isEqualTo(status);
+        assertThat(reply.body()).asString().contains(message);
+    }
+
     @Test
     void unrelatedRevisionDoesNotMakeADenialStale() {
         fixture.policyOnIoThreads = fixture.getPolicy();

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.gateway.telemetry;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -34,6 +35,7 @@ class TelemetryTest {
                         .setName(model)
                         .setDeadlineNanos(180_000_000)
                         .build(),
+                new Caller("backend", "backend", "acme", false),
                 "request-1",
                 reason,
                 "",
