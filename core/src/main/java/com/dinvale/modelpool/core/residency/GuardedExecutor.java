@@ -38,6 +38,11 @@ final class GuardedExecutor<P> implements ReplicaExecutor<P> {
     }
 
     @Override
+    public boolean canStartBatch() {
+        return delegate.canStartBatch();
+    }
+
+    @Override
     public int getSlotsPerBatch() {
         return delegate.getSlotsPerBatch();
     }

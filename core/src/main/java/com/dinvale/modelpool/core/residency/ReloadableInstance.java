@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.residency;
 
 import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.proto.InputChecksum;
+import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.Priority;
@@ -55,6 +56,23 @@ final class ReloadableInstance<P> implements Instance<P> {
         return active.threadCount != ExecutionShape.fromPolicy(model).threadCount();
     }
 
+    /** Returns whether it serves in a shared process that its model may no longer use. */
+    boolean isInWrongProcess() {
+        return active.shared && (!isShared(model) || active.priority != model.getPriority());
+    }
+
+    private static boolean isShared(ModelPolicy model) {
+        return model.getIsolation() == Isolation.ISOLATION_SHARED;
+    }
+
+    /** Returns what its one or two instances take. */
+    Footprint getFootprint() {
+        Footprint footprint = Footprint.ofReplica(model.getMemoryBytes(), active.shared);
+        return inactive == null
+                ? footprint
+                : footprint.plus(Footprint.ofReplica(model.getMemoryBytes(), inactive.shared));
+    }
+
     boolean isReloading() {
         return inactive != null;
     }
@@ -91,11 +109,7 @@ final class ReloadableInstance<P> implements Instance<P> {
 
     @Override
     public void updateModel(ModelPolicy next) {
-        // The policy's runtime and memory may be those of a later version.
-        model = next.toBuilder()
-                .setRuntime(model.getRuntime())
-                .setMemoryBytes(model.getMemoryBytes())
-                .build();
+        model = next;
         visitProcesses(process -> {
             process.demoted |= next.getPriority() != Priority.CRITICAL;
             process.instance.updateModel(next);
@@ -118,6 +132,11 @@ final class ReloadableInstance<P> implements Instance<P> {
                 completion.split(finished, keptIndex);
             }
         });
+    }
+
+    @Override
+    public boolean canStartBatch() {
+        return active.instance.canStartBatch();
     }
 
     @Override
@@ -170,6 +189,8 @@ final class ReloadableInstance<P> implements Instance<P> {
     private final class HostedProcess implements Events {
         final Instance<P> instance = factory.apply(model, this);
         final int threadCount = ExecutionShape.fromPolicy(model).threadCount();
+        final boolean shared = isShared(model);
+        final Priority priority = model.getPriority();
         boolean demoted = model.getPriority() != Priority.CRITICAL;
         int pendingCount;
 
@@ -246,6 +267,20 @@ final class ReloadableInstance<P> implements Instance<P> {
             } else {
                 stopProcess();
             }
+        }
+
+        @Override
+        public void onInterrupted(boolean quarantined) {
+            if (isServing()) {
+                events.onInterrupted(quarantined);
+            } else {
+                stopProcess();
+            }
+        }
+
+        @Override
+        public void onThreadAvailable() {
+            events.onThreadAvailable();
         }
 
         @Override

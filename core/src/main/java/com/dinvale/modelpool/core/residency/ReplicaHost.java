@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Fetches artifacts and runs model processes for a {@link WorkerCore}. Events never run during a call to the host. */
 public interface ReplicaHost<P> {
-    /** Starts fetching {@code artifact}. */
+    /** Starts fetching {@code artifact}. The instance runs in a shared process if that is the {@code model}'s isolation. */
     Instance<P> createInstance(ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events);
 
     /** Returns whether the next instance that is not a standby would get a process that has already started. */
@@ -64,6 +64,15 @@ public interface ReplicaHost<P> {
 
         /** The receiver calls {@code stopProcess}. */
         void onFailed(ReplicaFailure.Kind kind, String message);
+
+        /**
+         * The instance has lost its shared process, or cannot run in one, and its requests may run again. The receiver calls
+         * {@code stopProcess}. {@code quarantined}: its successor needs a process of its own.
+         */
+        default void onInterrupted(boolean quarantined) {}
+
+        /** {@link ReplicaExecutor#canStartBatch} has become true, for all instances of the process. */
+        default void onThreadAvailable() {}
 
         /** The process has exited after {@code stopProcess}, so its memory is free. */
         void onExited();

@@ -2,12 +2,14 @@ package com.dinvale.modelpool.core.residency;
 
 import com.dinvale.modelpool.api.CoalescingTimer;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.DesiredReplica;
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.InputChecksum;
+import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.Priority;
@@ -24,10 +26,17 @@ import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import com.dinvale.modelpool.core.slots.SlotReplica;
 import com.dinvale.modelpool.core.slots.SlotScheduler;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +50,10 @@ import org.jspecify.annotations.Nullable;
  * DRAINING -> READY     assigned again before its process was stopped
  * DRAINING -> gone      the process has exited
  * any      -> gone      failed; its memory stays reserved until the process has exited
+ * any      -> FETCHING  it has lost its shared process, and loads again without the leader
  * </pre>
+ *
+ * <p>There may be tens of thousands, so a change visits only the replicas that it concerns.
  */
 final class Residency<P> {
     private static final long MIN_PEAK_STEP_BYTES = 4 << 20;
@@ -51,6 +63,9 @@ final class Residency<P> {
 
     /** A reload that has failed, or has yielded to another load, is repeated after this time. */
     private static final long RELOAD_RETRY_NANOS = 30_000_000_000L;
+
+    /** After a shared process has failed, this many standby replicas load at once, so that no other load waits for them. */
+    private static final int MAX_STANDBY_RESTARTS = 2;
 
     /** Receives the consequences of a change. */
     interface Listener {
@@ -70,9 +85,25 @@ final class Residency<P> {
     private final ReplicaHost<P> host;
     private final Listener listener;
     private final Map<ReplicaKey, Replica> replicas = new LinkedHashMap<>();
+    private final Map<String, List<Replica>> replicasByModel = new HashMap<>();
+    private final SequencedSet<Replica> unstarted = new LinkedHashSet<>();
+    /** Standby replicas that have lost their shared process, and are not among the {@link #unstarted} yet. */
+    private final SequencedSet<Replica> postponed = new LinkedHashSet<>();
+    /** Those that have left {@link #postponed} in their turn, until they are ready. */
+    private final Set<Replica> restarting = new HashSet<>();
+    /** The ready replicas that need another process, or have two. */
+    private final Set<Replica> outdated = new LinkedHashSet<>();
+
     private final CoalescingTimer graceTimer;
-    private long reservedBytes;
-    private int processCount;
+    /** Reports the many changes that the failure of one process causes together. */
+    private final CoalescingTimer changeTimer;
+
+    private Set<String> changedModels = new LinkedHashSet<>();
+    /** Of the replicas that are not draining. */
+    private Footprint assigned = Footprint.NONE;
+    /** Of the instances that have been started and have not exited. */
+    private Footprint reserved = Footprint.NONE;
+
     private boolean terminating;
 
     Residency(WorkerSpec spec, Scheduler scheduler, SlotScheduler<P> slots, ReplicaHost<P> host, Listener listener) {
@@ -85,14 +116,15 @@ final class Residency<P> {
             stopEvictedForPinned();
             listener.onChanged();
         });
+        changeTimer = new CoalescingTimer(scheduler, listener::onChanged);
     }
 
     long getReservedBytes() {
-        return reservedBytes;
+        return reserved.memoryBytes();
     }
 
     boolean isEmpty() {
-        return replicas.isEmpty() && processCount == 0;
+        return replicas.isEmpty() && reserved.equals(Footprint.NONE);
     }
 
     boolean isTerminating() {
@@ -108,10 +140,31 @@ final class Residency<P> {
         replicas.values().forEach(Replica::drain);
     }
 
+    /** A replica that has not changed has the same status object as in the previous call. */
     List<ReplicaStatus> listReplicas(boolean forLeader) {
-        return replicas.values().stream()
-                .map(replica -> replica.createStatus(forLeader))
-                .toList();
+        return listStatuses(replicas.values(), forLeader);
+    }
+
+    List<ReplicaStatus> listReplicasOf(String model, boolean forLeader) {
+        return listStatuses(replicasByModel.getOrDefault(model, List.of()), forLeader);
+    }
+
+    private List<ReplicaStatus> listStatuses(Collection<Replica> listed, boolean forLeader) {
+        return listed.stream().map(replica -> replica.getStatus(forLeader)).toList();
+    }
+
+    /** Returns a live view of the names of the models that have a replica. */
+    Set<String> getModels() {
+        return Collections.unmodifiableSet(replicasByModel.keySet());
+    }
+
+    /** Returns the models of which a replica may have come, changed or gone since the previous call. */
+    Set<String> takeChangedModels() {
+        // Whether their reload is blocked depends on the other replicas.
+        outdated.forEach(replica -> changedModels.add(replica.key.model()));
+        Set<String> taken = changedModels;
+        changedModels = new LinkedHashSet<>();
+        return taken;
     }
 
     /** Returns whether a service time has moved by a quarter since it was last listed. */
@@ -121,6 +174,7 @@ final class Residency<P> {
             long measuredNanos = replica.slotReplica.getServiceNanos();
             if (Math.abs(measuredNanos - replica.listedServiceNanos) > replica.listedServiceNanos / 4 + 500_000) {
                 replica.listedServiceNanos = measuredNanos;
+                replica.recordChange();
                 changed = true;
             }
         }
@@ -128,20 +182,12 @@ final class Residency<P> {
     }
 
     void applyPolicy(PolicySnapshot policy) {
-        for (Replica replica : replicas.values()) {
-            ModelPolicy model = policy.findModel(replica.key.model());
-            if (model == null
-                    || policy.findApproval(
-                                    model.getName(), replica.key.version().getDigest())
-                            == null) {
-                replica.drain();
-                slots.refuseAttempts(replica.slotReplica, Refused.Cause.NOT_APPROVED);
-            } else {
-                slots.setPriority(replica.slotReplica, model.getPriority());
-                replica.critical = model.getPriority() == Priority.CRITICAL;
-                replica.instance.updateModel(model);
-            }
-        }
+        replicas.values().forEach(replica -> replica.applyPolicy(policy));
+    }
+
+    /** As {@link #applyPolicy}, for the replicas of one model. */
+    void applyPolicyTo(String model, PolicySnapshot policy) {
+        replicasByModel.getOrDefault(model, List.of()).forEach(replica -> replica.applyPolicy(policy));
     }
 
     void applyAssignment(Assignment assignment, PolicySnapshot policy) {
@@ -168,9 +214,8 @@ final class Residency<P> {
 
     /** Prefers a replica that is not draining. */
     private @Nullable Replica findReplica(String model, String digest, String runtime, long memoryBytes) {
-        return replicas.values().stream()
-                .filter(replica -> replica.key.model().equals(model)
-                        && RolloutRecords.matchesVersion(digest, runtime, memoryBytes, replica.key.version()))
+        return replicasByModel.getOrDefault(model, List.of()).stream()
+                .filter(replica -> RolloutRecords.matchesVersion(digest, runtime, memoryBytes, replica.key.version()))
                 .min(Comparator.comparing(replica -> replica.state == ReplicaState.DRAINING))
                 .orElse(null);
     }
@@ -194,7 +239,8 @@ final class Residency<P> {
         }
         String violation = findReserveViolation(desired, model);
         if (replica == null || replica.state == ReplicaState.DRAINING) {
-            model = overrideVersion(model, desired);
+            boolean quarantined = desired.getQuarantined() || (replica != null && replica.quarantined);
+            model = resolveIsolation(overrideVersion(model, desired), quarantined);
             violation = violation != null ? violation : findCapacityViolation(model);
             if (violation != null) {
                 rejectReplica(desired, violation);
@@ -207,8 +253,7 @@ final class Residency<P> {
                     slots.refuseAttempts(replica.slotReplica, Refused.Cause.NOT_READY);
                     replica.stop("the replica was loaded again");
                 }
-                replica = new Replica(model, artifact, desired.getReplicaClass());
-                replicas.put(replica.key, replica);
+                replica = addReplica(model, artifact, desired.getReplicaClass(), quarantined);
             }
         } else if (violation != null) {
             // The replica keeps serving with its previous class and reserve, which the next report shows.
@@ -216,6 +261,41 @@ final class Residency<P> {
         }
         replica.replicaClass = desired.getReplicaClass();
         slots.setReserve(replica.slotReplica, desired.getExclusiveSlots(), desired.getReservedShare());
+        if (replica.replicaClass != ReplicaClass.STANDBY && postponed.remove(replica)) {
+            unstarted.add(replica);
+        }
+        if (desired.getQuarantined() && replica.isShared()) {
+            replica.quarantined = true;
+            replica.updateModel(replica.model);
+        }
+        replica.recordChange();
+    }
+
+    /** Returns {@code model} with the isolation that its replica gets on this worker. */
+    private ModelPolicy resolveIsolation(ModelPolicy model, boolean needsOwnProcess) {
+        boolean shared = !needsOwnProcess && spec.getMaxSharedReplicas() > 0 && ProcessSharing.mayShare(model);
+        return model.toBuilder()
+                .setIsolation(shared ? Isolation.ISOLATION_SHARED : Isolation.ISOLATION_PROCESS)
+                .build();
+    }
+
+    private Replica addReplica(
+            ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, boolean quarantined) {
+        Replica replica = new Replica(model, artifact, replicaClass, quarantined);
+        Replica replaced = replicas.put(replica.key, replica);
+        List<Replica> group = replicasByModel.computeIfAbsent(model.getName(), _ -> new ArrayList<>(1));
+        group.remove(replaced);
+        group.add(replica);
+        unstarted.add(replica);
+        replica.recordChange();
+        return replica;
+    }
+
+    private void removeReplica(Replica replica) {
+        if (replicas.remove(replica.key, replica)) {
+            replicasByModel.computeIfPresent(
+                    replica.key.model(), (_, group) -> group.remove(replica) && group.isEmpty() ? null : group);
+        }
     }
 
     private static ModelPolicy overrideVersion(ModelPolicy model, DesiredReplica desired) {
@@ -246,18 +326,18 @@ final class Residency<P> {
 
     private @Nullable String findCapacityViolation(ModelPolicy model) {
         long memoryBytes = model.getMemoryBytes();
-        List<Replica> remaining = replicas.values().stream()
-                .filter(replica -> replica.state != ReplicaState.DRAINING)
-                .toList();
-        long freeBytes = spec.getMemoryBytes()
-                - remaining.stream().mapToLong(replica -> replica.memoryBytes).sum();
+        long freeBytes = spec.getMemoryBytes() - assigned.memoryBytes();
         if (terminating) {
             return "the worker is terminating";
         }
         if (model.getRuntime().equals("process") && !spec.getAllowsProcessRuntime()) {
             return "the model's runtime is process, but the worker was started without --allow-process-runtime";
         }
-        if (remaining.size() >= spec.getMaxModels()) {
+        if (model.getIsolation() == Isolation.ISOLATION_SHARED) {
+            if (assigned.sharedCount() >= spec.getMaxSharedReplicas()) {
+                return "the worker already holds its limit of " + spec.getMaxSharedReplicas() + " shared replicas";
+            }
+        } else if (assigned.processCount() >= spec.getMaxModels()) {
             return "the worker already holds its limit of " + spec.getMaxModels() + " models";
         }
         if (memoryBytes > freeBytes) {
@@ -273,10 +353,10 @@ final class Residency<P> {
                 .setRuntime(desired.getRuntime())
                 .setMemoryBytes(desired.getMemoryBytes())
                 .build();
-        reportFailure(new ReplicaKey(desired.getModel(), version), ReplicaFailure.Kind.REJECTED, message);
+        reportFailure(new ReplicaKey(desired.getModel(), version), ReplicaFailure.Kind.REJECTED, message, false);
     }
 
-    private void reportFailure(ReplicaKey key, ReplicaFailure.Kind kind, String message) {
+    private void reportFailure(ReplicaKey key, ReplicaFailure.Kind kind, String message, boolean quarantined) {
         listener.onFailure(ReplicaFailure.newBuilder()
                 .setModel(key.model())
                 .setDigest(key.version().getDigest())
@@ -284,29 +364,48 @@ final class Residency<P> {
                 .setMemoryBytes(key.version().getMemoryBytes())
                 .setKind(kind)
                 .setMessage(message)
+                .setQuarantined(quarantined)
                 .build());
     }
 
     /** Starts the processes for which exited ones have left enough memory; exclusive reserves first, then by class. */
     void startProcesses() {
-        List<Replica> waiting = new ArrayList<>(replicas.values());
-        waiting.removeIf(replica -> replica.started || replica.state == ReplicaState.DRAINING);
+        while (restarting.size() < MAX_STANDBY_RESTARTS && !postponed.isEmpty()) {
+            restarting.add(postponed.getFirst());
+            unstarted.add(postponed.removeFirst());
+        }
+        List<Replica> waiting = new ArrayList<>(unstarted);
         waiting.sort(Comparator.comparingInt((Replica replica) -> -replica.slotReplica.getExclusiveSlotCount())
                 .thenComparingInt(replica -> -replica.replicaClass.getNumber()));
+        long awaitedBytes = 0;
+        boolean blocked = false;
         for (Replica replica : waiting) {
-            if (waitsForCache(replica) || !reserveProcess(replica)) {
-                replicas.values().forEach(other -> other.instance.cancelReload());
-                stopEvictedForPinned();
-                return;
+            // A shared replica may overtake one that waits for a process, but not take its memory.
+            if ((blocked && (!replica.isShared() || spec.getMaxArtifactBytes() > 0))
+                    || waitsForCache(replica)
+                    || !hasRoomForInstance(replica, awaitedBytes)) {
+                blocked = true;
+                awaitedBytes += replica.memoryBytes;
+            } else {
+                unstarted.remove(replica);
+                replica.started = true;
+                replica.recordChange();
+                replica.instance.startProcess();
             }
-            replica.started = true;
-            replica.instance.startProcess();
         }
-        if (!terminating) {
-            for (Replica replica : replicas.values()) {
-                if (replica.needsReload() && reserveProcess(replica)) {
-                    replica.instance.startReload();
-                }
+        if (blocked) {
+            List.copyOf(outdated).forEach(other -> other.instance.cancelReload());
+            stopEvictedForPinned();
+        }
+        for (Replica replica : List.copyOf(outdated)) {
+            if (!replica.needsReload()) {
+                continue;
+            }
+            if (!blocked && !terminating && hasRoomForInstance(replica, 0) && assigned.fitsWithin(spec)) {
+                replica.instance.startReload();
+                replica.recordChange();
+            } else if (replica.instance.isInWrongProcess()) {
+                replica.onInterrupted(false);
             }
         }
     }
@@ -323,18 +422,10 @@ final class Residency<P> {
                 spec, () -> replicas.values().stream().filter(filter).map(replica -> replica.artifact));
     }
 
-    private boolean hasRoomForProcess(Replica replica) {
-        return processCount < spec.getMaxModels() && reservedBytes + replica.memoryBytes <= spec.getMemoryBytes();
-    }
-
-    /** Returns false if the worker's limits leave no room for a further process of {@code replica}. */
-    private boolean reserveProcess(Replica replica) {
-        if (!hasRoomForProcess(replica)) {
-            return false;
-        }
-        processCount++;
-        reservedBytes += replica.memoryBytes;
-        return true;
+    /** Returns whether a further instance of {@code replica} leaves {@code awaitedBytes} of the worker's memory. */
+    private boolean hasRoomForInstance(Replica replica, long awaitedBytes) {
+        return reserved.plus(Footprint.ofReplica(replica.memoryBytes + awaitedBytes, replica.isShared()))
+                .fitsWithin(spec);
     }
 
     /**
@@ -343,10 +434,8 @@ final class Residency<P> {
      */
     private void stopEvictedForPinned() {
         List<Replica> overdue = new ArrayList<>();
-        for (Replica replica : replicas.values()) {
-            if (!replica.started
-                    && replica.state != ReplicaState.DRAINING
-                    && replica.replicaClass == ReplicaClass.PINNED) {
+        for (Replica replica : unstarted) {
+            if (replica.replicaClass == ReplicaClass.PINNED) {
                 if (scheduler.getNanos() - replica.createdNanos >= EVICTION_GRACE_NANOS) {
                     overdue.add(replica);
                 } else {
@@ -354,17 +443,19 @@ final class Residency<P> {
                 }
             }
         }
-        List<Replica> remaining = new ArrayList<>(replicas.values());
+        if (overdue.isEmpty()) {
+            return;
+        }
+        Set<Replica> remaining = new LinkedHashSet<>(replicas.values());
         remaining.removeIf(replica -> !overdue.contains(replica) && (!replica.started || replica.stopped));
+        Footprint needed = remaining.stream().map(Replica::getFootprint).reduce(Footprint.NONE, Footprint::plus);
         for (Replica replica : List.copyOf(remaining)) {
-            boolean full = remaining.size() > spec.getMaxModels()
-                    || remaining.stream().mapToLong(other -> other.memoryBytes).sum() > spec.getMemoryBytes()
-                    || !fitsCache(remaining::contains);
-            if (full
-                    && replica.state == ReplicaState.DRAINING
-                    && !replica.critical
+            if (replica.state == ReplicaState.DRAINING
+                    && replica.model.getPriority() != Priority.CRITICAL
+                    && (!needed.fitsWithin(spec) || !fitsCache(remaining::contains))
                     && overdue.stream().anyMatch(pinned -> !pinned.key.model().equals(replica.key.model()))) {
                 remaining.remove(replica);
+                needed = needed.minus(replica.getFootprint());
                 slots.refuseAttempts(replica.slotReplica, Refused.Cause.NOT_READY);
                 replica.stop("a reserve needs the replica's memory");
             }
@@ -379,6 +470,9 @@ final class Residency<P> {
         final long createdNanos = scheduler.getNanos();
         final ReloadableInstance<P> instance;
         final SlotReplica<P> slotReplica;
+        /** With this replica's runtime, memory and isolation. */
+        ModelPolicy model;
+
         ReplicaClass replicaClass;
         ReplicaState state = ReplicaState.FETCHING;
         ModelSignature signature = ModelSignature.getDefaultInstance();
@@ -386,13 +480,17 @@ final class Residency<P> {
         long loadNanos;
         long listedServiceNanos;
         long peakMemoryBytes;
-        boolean critical;
+        boolean quarantined;
         boolean started;
         boolean processRunning;
         boolean stopped;
         boolean reloadDelayed;
+        private Footprint assignedPart = Footprint.NONE;
+        private Footprint reservedPart = Footprint.NONE;
+        private @Nullable ReplicaStatus gatewayStatus;
+        private @Nullable ReplicaStatus leaderStatus;
 
-        Replica(ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass) {
+        Replica(ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, boolean quarantined) {
             key = new ReplicaKey(
                     model.getName(),
                     ReplicaVersion.newBuilder()
@@ -404,7 +502,8 @@ final class Residency<P> {
             runtime = model.getRuntime();
             memoryBytes = model.getMemoryBytes();
             this.replicaClass = replicaClass;
-            critical = model.getPriority() == Priority.CRITICAL;
+            this.model = model;
+            this.quarantined = quarantined;
             instance = new ReloadableInstance<>(
                     model,
                     (policy, events) -> host.createInstance(policy, artifact, replicaClass, events),
@@ -424,8 +523,73 @@ final class Residency<P> {
                     0, () -> onFailed(ReplicaFailure.Kind.CRASHED, "the worker cannot run its requests: " + cause));
         }
 
+        boolean isShared() {
+            return model.getIsolation() == Isolation.ISOLATION_SHARED;
+        }
+
+        Footprint getFootprint() {
+            return Footprint.ofReplica(memoryBytes, isShared());
+        }
+
+        /** Must follow every change of the replica's state, status or instances. */
+        void recordChange() {
+            boolean draining = state == ReplicaState.DRAINING;
+            assigned = assigned.minus(assignedPart);
+            assignedPart = draining ? Footprint.NONE : getFootprint();
+            assigned = assigned.plus(assignedPart);
+            reserved = reserved.minus(reservedPart);
+            reservedPart = started ? instance.getFootprint() : Footprint.NONE;
+            reserved = reserved.plus(reservedPart);
+            if (draining) {
+                unstarted.remove(this);
+                postponed.remove(this);
+            }
+            if (draining || state == ReplicaState.READY) {
+                restarting.remove(this);
+            }
+            if (instance.isReloading() || (state == ReplicaState.READY && isOutdated())) {
+                outdated.add(this);
+            } else {
+                outdated.remove(this);
+            }
+            gatewayStatus = null;
+            leaderStatus = null;
+            changedModels.add(key.model());
+        }
+
+        private void publishChange() {
+            recordChange();
+            listener.onChanged();
+        }
+
+        void applyPolicy(PolicySnapshot policy) {
+            ModelPolicy next = policy.findModel(key.model());
+            if (next == null || policy.findApproval(key.model(), key.version().getDigest()) == null) {
+                drain();
+                slots.refuseAttempts(slotReplica, Refused.Cause.NOT_APPROVED);
+            } else {
+                updateModel(next.toBuilder()
+                        .setRuntime(runtime)
+                        .setMemoryBytes(memoryBytes)
+                        .build());
+            }
+        }
+
+        /** A replica that has a process of its own keeps it. */
+        void updateModel(ModelPolicy next) {
+            ModelPolicy resolved = resolveIsolation(next, quarantined || !isShared());
+            if (!resolved.equals(model)) {
+                model = resolved;
+                slots.setPriority(slotReplica, model.getPriority());
+                instance.updateModel(model);
+                recordChange();
+            }
+        }
+
         private boolean isOutdated() {
-            return instance.hasOtherThreadCount() || (instance.isPromoted() && !host.canPromoteProcesses());
+            return instance.isInWrongProcess()
+                    || instance.hasOtherThreadCount()
+                    || (instance.isPromoted() && !host.canPromoteProcesses());
         }
 
         boolean needsReload() {
@@ -433,31 +597,37 @@ final class Residency<P> {
         }
 
         private void onReloadEnded() {
-            releaseProcess();
             threadCount = instance.getSlotsPerBatch();
-            if (isOutdated()) {
+            if (instance.isInWrongProcess()) {
+                onInterrupted(false);
+            } else if (isOutdated()) {
                 reloadDelayed = true;
                 scheduler.schedule(RELOAD_RETRY_NANOS, () -> {
                     reloadDelayed = false;
                     listener.onChanged();
                 });
             }
-            listener.onChanged();
+            publishChange();
         }
 
-        private void releaseProcess() {
-            processCount--;
-            reservedBytes -= memoryBytes;
-        }
-
-        boolean canResume(ModelPolicy model) {
+        boolean canResume(ModelPolicy next) {
             return !stopped
                     && loadNanos > 0
-                    && runtime.equals(model.getRuntime())
-                    && memoryBytes == model.getMemoryBytes();
+                    && runtime.equals(next.getRuntime())
+                    && memoryBytes == next.getMemoryBytes()
+                    && model.getIsolation() == next.getIsolation();
         }
 
-        ReplicaStatus createStatus(boolean forLeader) {
+        ReplicaStatus getStatus(boolean forLeader) {
+            if (forLeader) {
+                leaderStatus = leaderStatus == null || outdated.contains(this) ? createStatus(true) : leaderStatus;
+                return leaderStatus;
+            }
+            gatewayStatus = gatewayStatus == null ? createStatus(false) : gatewayStatus;
+            return gatewayStatus;
+        }
+
+        private ReplicaStatus createStatus(boolean forLeader) {
             ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                     .setModel(key.model())
                     .setDigest(key.version().getDigest())
@@ -467,6 +637,7 @@ final class Residency<P> {
                     .setReservedShare(slotReplica.getReservedShare())
                     .setMemoryBytes(memoryBytes)
                     .setRuntime(runtime)
+                    .setShared(isShared())
                     .setLoadNanos(loadNanos)
                     .setThreads(threadCount == 1 ? 0 : threadCount)
                     .setServiceNanos(listedServiceNanos);
@@ -474,9 +645,10 @@ final class Residency<P> {
                 status.setPeakMemoryBytes(peakMemoryBytes == 0 ? 0 : Math.max(peakMemoryBytes, artifact.getSizeBytes()))
                         .setReloadBlocked(instance.hasOtherThreadCount()
                                 && needsReload()
-                                && !hasRoomForProcess(this)
-                                && replicas.values().stream().noneMatch(other -> other.instance.isReloading()))
-                        .setStarting(state == ReplicaState.FETCHING && !processRunning);
+                                && !hasRoomForInstance(this, 0)
+                                && outdated.stream().noneMatch(other -> other.instance.isReloading()))
+                        .setQuarantined(quarantined)
+                        .setStarting(state == ReplicaState.FETCHING && !processRunning && !postponed.contains(this));
             }
             return (loadNanos > 0 ? status.setSignature(signature) : status).build();
         }
@@ -492,6 +664,7 @@ final class Residency<P> {
             if (state != ReplicaState.DRAINING) {
                 state = ReplicaState.DRAINING;
                 slots.drainReplica(slotReplica);
+                recordChange();
             }
         }
 
@@ -506,14 +679,14 @@ final class Residency<P> {
         @Override
         public void onStarted() {
             processRunning = true;
-            listener.onChanged();
+            publishChange();
         }
 
         @Override
         public void onLoading() {
             if (state == ReplicaState.FETCHING) {
                 state = ReplicaState.LOADING;
-                listener.onChanged();
+                publishChange();
             }
         }
 
@@ -523,7 +696,7 @@ final class Residency<P> {
                 signature = loadedSignature;
                 loadNanos = Math.max(1, scheduler.getNanos() - createdNanos);
                 startServing(warmUpNanos);
-                listener.onChanged();
+                publishChange();
             }
         }
 
@@ -532,7 +705,7 @@ final class Residency<P> {
             // Each report costs the leader, so small steps are left out.
             if (bytes - peakMemoryBytes > Math.max(peakMemoryBytes / 32, MIN_PEAK_STEP_BYTES)) {
                 peakMemoryBytes = bytes;
-                listener.onChanged();
+                publishChange();
             }
         }
 
@@ -549,23 +722,68 @@ final class Residency<P> {
         public void onFailed(ReplicaFailure.Kind kind, String message) {
             if (!stopped) {
                 if (state != ReplicaState.DRAINING) {
-                    reportFailure(key, kind, message);
+                    reportFailure(key, kind, message, quarantined);
                 }
-                replicas.remove(key, this);
-                state = ReplicaState.DRAINING;
-                stop(message);
+                discard(message);
                 listener.onChanged();
             }
         }
 
+        private void discard(String errorMessage) {
+            removeReplica(this);
+            state = ReplicaState.DRAINING;
+            stop(errorMessage);
+            recordChange();
+        }
+
+        @Override
+        public void onInterrupted(boolean needsQuarantine) {
+            if (stopped) {
+                return;
+            }
+            boolean draining = state == ReplicaState.DRAINING;
+            int exclusiveSlotCount = slotReplica.getExclusiveSlotCount();
+            double reservedShare = slotReplica.getReservedShare();
+            quarantined |= needsQuarantine;
+            slots.refuseAttempts(slotReplica, Refused.Cause.NOT_READY);
+            discard("the replica has lost its shared process");
+            changeTimer.scheduleBy(scheduler.getNanos());
+            if (draining) {
+                return;
+            }
+            ModelPolicy next = resolveIsolation(model, quarantined);
+            String violation = findCapacityViolation(next);
+            if (violation != null) {
+                reportFailure(
+                        key,
+                        ReplicaFailure.Kind.REJECTED,
+                        "it must leave its shared process, but " + violation,
+                        quarantined);
+                return;
+            }
+            Replica successor = addReplica(next, artifact, replicaClass, quarantined);
+            slots.setReserve(successor.slotReplica, exclusiveSlotCount, reservedShare);
+            if (replicaClass == ReplicaClass.STANDBY && successor.isShared()) {
+                unstarted.remove(successor);
+                postponed.add(successor);
+            }
+        }
+
+        @Override
+        public void onThreadAvailable() {
+            slots.applyChanges();
+        }
+
         @Override
         public void onExited() {
-            replicas.remove(key, this);
-            if (started) {
-                started = false;
-                releaseProcess();
+            removeReplica(this);
+            started = false;
+            recordChange();
+            if (isShared()) {
+                changeTimer.scheduleBy(scheduler.getNanos());
+            } else {
+                listener.onChanged();
             }
-            listener.onChanged();
         }
     }
 }

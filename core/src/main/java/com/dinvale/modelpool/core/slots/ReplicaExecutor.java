@@ -15,6 +15,14 @@ public interface ReplicaExecutor<P> {
      */
     Execution execute(BitSet slotIndexes, List<P> inputs, Completion<P> completion);
 
+    /**
+     * Returns false while other replicas' batches hold all threads of a shared process. When that ends other than by a
+     * completion, the scheduler's {@code applyChanges} must follow.
+     */
+    default boolean canStartBatch() {
+        return true;
+    }
+
     /** Returns how many slots a batch needs. It gets fewer only if the replica may not use that many. */
     default int getSlotsPerBatch() {
         return 1;

@@ -35,6 +35,14 @@ public final class SlotReplica<P> {
     boolean accepting;
     boolean draining;
 
+    /** Orders the replicas by their age. */
+    long sequence;
+
+    /** Whether the scheduler visits it. */
+    boolean active;
+
+    long expiredNanosAtDeactivation;
+
     private long serviceNanos;
     private double meanBatchSize = 1;
     private int sampleCount;
@@ -181,6 +189,15 @@ public final class SlotReplica<P> {
         List<Attempt<P>> attempts = new ArrayList<>(queue);
         batches.forEach(batch -> attempts.addAll(batch.attempts));
         return attempts;
+    }
+
+    /** Returns whether it has no work, and neither it nor its model has a share whose credit grows with time. */
+    boolean isIdle() {
+        boolean idle = queue.isEmpty() && batches.isEmpty() && !draining && !executor.needsIdleSlots();
+        for (int index = 0; idle && index < modelReplicas.size(); index++) {
+            idle = modelReplicas.get(index).getReservedShare() == 0;
+        }
+        return idle;
     }
 
     /** Returns whether a gateway still awaits the reply to any attempt. */

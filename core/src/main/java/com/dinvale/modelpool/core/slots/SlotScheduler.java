@@ -9,7 +9,9 @@ import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,12 @@ public final class SlotScheduler<P> {
     private final SlotLimits limits = SlotLimits.DEFAULT;
     private final SlotTable<P> table;
     private final List<Slot<P>> slots;
+    private final Map<String, List<SlotReplica<P>>> replicasByModel = new HashMap<>();
+    /** The replicas whose state may change with time, oldest first. Thousands of others may be idle, and cost nothing. */
     private final List<SlotReplica<P>> replicas = new ArrayList<>();
+    /** For each priority, the slot time that has expired in all. An idle replica discards its part when it returns. */
+    private final long[] expiredNanosByRank = new long[SlotOrder.PRIORITY_COUNT];
+
     private final SlotOrder<P> order;
     private final WaitEstimator<P> estimator;
     private final CoalescingTimer expiryTimer;
@@ -39,6 +46,7 @@ public final class SlotScheduler<P> {
     private long queueBytes;
     private long preemptionCount;
     private long batchCount;
+    private long addedCount;
 
     public SlotScheduler(Scheduler scheduler, int slotCount) {
         this.scheduler = scheduler;
@@ -77,15 +85,44 @@ public final class SlotScheduler<P> {
     public SlotReplica<P> addReplica(
             String model, String digest, Priority priority, ReplicaExecutor<P> executor, Runnable onDrained) {
         SlotReplica<P> replica = new SlotReplica<>(model, digest, priority, executor, onDrained, new SlotUsage(limits));
-        replicas.add(replica);
-        groupReplicasOf(model);
+        replica.sequence = addedCount++;
+        replica.modelReplicas = replicasByModel.computeIfAbsent(model, _ -> new ArrayList<>(1));
+        replica.modelReplicas.add(replica);
+        activateReplica(replica);
         return replica;
     }
 
-    private void groupReplicasOf(String model) {
-        List<SlotReplica<P>> group = new ArrayList<>(replicas);
-        group.removeIf(replica -> !replica.model.equals(model));
-        group.forEach(replica -> replica.modelReplicas = group);
+    private void activateReplica(SlotReplica<P> replica) {
+        if (!replica.active) {
+            replica.active = true;
+            replica.usage.discardSlotTime(getExpiredNanos(replica) - replica.expiredNanosAtDeactivation);
+            int index = replicas.size();
+            while (index > 0 && replicas.get(index - 1).sequence > replica.sequence) {
+                index--;
+            }
+            replicas.add(index, replica);
+        }
+    }
+
+    private long getExpiredNanos(SlotReplica<P> replica) {
+        return expiredNanosByRank[SlotOrder.getPriorityRank(replica.priority)];
+    }
+
+    private void deactivateIdleReplicas() {
+        int keptCount = 0;
+        for (int index = 0; index < replicas.size(); index++) {
+            SlotReplica<P> replica = replicas.get(index);
+            if (replica.isIdle()) {
+                replica.active = false;
+                replica.expiredNanosAtDeactivation = getExpiredNanos(replica);
+                replica.usage.clearClaims();
+            } else {
+                replicas.set(keptCount++, replica);
+            }
+        }
+        while (replicas.size() > keptCount) {
+            replicas.removeLast();
+        }
     }
 
     /** Returns the slots that are neither exclusive nor part of a guaranteed share. */
@@ -102,6 +139,7 @@ public final class SlotScheduler<P> {
     /** Sets a reserve that {@link #canReserve} has allowed. A claimed slot's batch runs until the owner needs it. */
     public void setReserve(SlotReplica<P> replica, int exclusiveSlotCount, double reservedShare) {
         chargeSlotTime();
+        replica.modelReplicas.forEach(this::activateReplica);
         replica.usage.setShare(reservedShare);
         if (exclusiveSlotCount == replica.getExclusiveSlotCount()) {
             return;
@@ -111,7 +149,10 @@ public final class SlotScheduler<P> {
     }
 
     public void setPriority(SlotReplica<P> replica, Priority priority) {
-        replica.priority = priority;
+        if (priority != replica.priority) {
+            activateReplica(replica);
+            replica.priority = priority;
+        }
     }
 
     public void startServing(SlotReplica<P> replica, long warmUpNanos) {
@@ -137,7 +178,10 @@ public final class SlotScheduler<P> {
         drainReplica(replica);
         replica.draining = false;
         replicas.remove(replica);
-        groupReplicasOf(replica.model);
+        replica.modelReplicas.remove(replica);
+        if (replica.modelReplicas.isEmpty()) {
+            replicasByModel.remove(replica.model);
+        }
         List.copyOf(replica.queue).forEach(attempt -> stopAttempt(replica, attempt, Refused.Cause.NOT_READY));
         for (Batch<P> batch : List.copyOf(replica.batches)) {
             endBatch(batch);
@@ -154,6 +198,7 @@ public final class SlotScheduler<P> {
         }
         assignSlots();
         List.copyOf(replicas).forEach(this::checkDrained);
+        deactivateIdleReplicas();
     }
 
     /** Every slot is exclusive to other replicas, so the gateways should try another worker. */
@@ -174,11 +219,14 @@ public final class SlotScheduler<P> {
 
     @Nullable
     SlotReplica<P> findAcceptingReplica(String model, String digest, String runtime, long memoryBytes) {
-        for (int index = 0; index < replicas.size(); index++) {
-            SlotReplica<P> replica = replicas.get(index);
-            if (replica.accepting
-                    && replica.model.equals(model)
-                    && RolloutRecords.matchesVersion(digest, runtime, memoryBytes, replica.version)) {
+        List<SlotReplica<P>> candidates = replicasByModel.getOrDefault(model, List.of());
+        for (int index = 0; index < candidates.size(); index++) {
+            SlotReplica<P> replica = candidates.get(index);
+            if (replica.accepting && RolloutRecords.matchesVersion(digest, runtime, memoryBytes, replica.version)) {
+                if (!replica.active) {
+                    deactivateIdleReplicas();
+                    activateReplica(replica);
+                }
                 return replica;
             }
         }
@@ -197,7 +245,10 @@ public final class SlotScheduler<P> {
         }
         // Waiting attempts whose rank has risen since the last event go first.
         assignSlots();
-        BitSet available = order.findAvailableSlots(replica, attempt.acceptsSharedSlot());
+        activateReplica(replica);
+        BitSet available = replica.executor.canStartBatch()
+                ? order.findAvailableSlots(replica, attempt.acceptsSharedSlot())
+                : null;
         if (attempt.dispatch.getMaxWaitNanos() < 0
                 && available != null
                 && available.stream().anyMatch(index -> slots.get(index).occupant != null)
@@ -306,6 +357,7 @@ public final class SlotScheduler<P> {
 
     private void discardExpiredSlotTime(SlotReplica<P> replica) {
         long expiredNanos = replica.usage.getExpiredNanos();
+        expiredNanosByRank[SlotOrder.getPriorityRank(replica.priority)] += Math.max(0, expiredNanos);
         for (int index = 0; expiredNanos > 0 && index < replicas.size(); index++) {
             if (replicas.get(index).priority == replica.priority) {
                 replicas.get(index).usage.discardSlotTime(expiredNanos);
@@ -353,7 +405,9 @@ public final class SlotScheduler<P> {
         BitSet slotIndexes = null;
         for (int index = 0; index < replicas.size(); index++) {
             SlotReplica<P> candidate = replicas.get(index);
-            if (candidate.countWaiting() > 0 && (replica == null || order.precedes(candidate, replica))) {
+            if (candidate.countWaiting() > 0
+                    && (replica == null || order.precedes(candidate, replica))
+                    && (candidate.executor.canStartBatch() || candidate.findSuspendedBatch() != null)) {
                 BitSet available = order.findAvailableSlots(candidate, candidate.isWaitingForSharedSlot());
                 if (available != null) {
                     replica = candidate;

@@ -76,6 +76,12 @@ final class SlotUsage {
         recentNanos = Math.max(0, recentNanos - nanos);
     }
 
+    /** Does what a charge would do to a replica that has no attempt, and whose model has no share. */
+    void clearClaims() {
+        lagNanos = 0;
+        modelCreditNanos = 0;
+    }
+
     Claim getClaim() {
         if (share == 0 && modelCreditNanos > 0) {
             return Claim.BORROWED;

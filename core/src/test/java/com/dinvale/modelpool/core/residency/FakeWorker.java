@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.Policy;
@@ -83,6 +84,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
                 .setSlotCount(slotCount)
                 .setMemoryBytes(replicaCapacity * MODEL_BYTES)
                 .setMaxModels(maxModels)
+                .setMaxSharedReplicas(replicaCapacity)
                 .build();
         core = new WorkerCore<>("worker", spec, new AdvancingClock(), this, this, sent -> {
             if (leaderConnected) {
@@ -112,7 +114,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
         });
     }
 
-    /** The name's first letter gives the priority: c for critical, b for bulk, any other for standard. */
+    /** The name's first letter gives the priority: c for critical, b for bulk, any other for standard. A name that ends in {@code -shared} may share a process. */
     void approveModel(String name) {
         models.put(
                 name,
@@ -123,6 +125,9 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
                                         ? Priority.CRITICAL
                                         : name.startsWith("b") ? Priority.BULK : Priority.STANDARD)
                         .setMemoryBytes(MODEL_BYTES)
+                        .setRuntime(name.endsWith("-shared") ? "synthetic" : "")
+                        .setIsolation(
+                                name.endsWith("-shared") ? Isolation.ISOLATION_SHARED : Isolation.ISOLATION_DEFAULT)
                         .addApproved(ApprovedArtifact.newBuilder().setDigest(DIGEST))
                         .build());
         relayPolicy();
@@ -296,6 +301,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     final class FakeProcess implements Instance<Long> {
         final String model;
         final Priority initialPriority;
+        final boolean shared;
         final Events events;
         final List<TimedExecution> executions = new ArrayList<>();
         BitSet exclusiveSlots = new BitSet();
@@ -313,12 +319,14 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
 
         boolean ignoresCancellation;
         boolean failsToExecute;
+        boolean hasThread = true;
         boolean live;
         boolean stopped;
 
         FakeProcess(ModelPolicy model, Events events) {
             this.model = model.getName();
             initialPriority = model.getPriority();
+            shared = model.getIsolation() == Isolation.ISOLATION_SHARED;
             this.events = events;
         }
 
@@ -412,6 +420,11 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
             }
             release(input);
             return RequestOutcome.ofError(Completed.Status.INVALID_INPUT, "injected");
+        }
+
+        @Override
+        public boolean canStartBatch() {
+            return hasThread;
         }
 
         @Override
