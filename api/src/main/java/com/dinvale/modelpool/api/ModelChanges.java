@@ -2,6 +2,7 @@ package com.dinvale.modelpool.api;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The difference between the models of two policies. No name is in both lists.
@@ -12,6 +13,13 @@ import java.util.List;
 public record ModelChanges(List<ModelPolicy> changed, List<ModelPolicy> removed) {
     public boolean isEmpty() {
         return changed.isEmpty() && removed.isEmpty();
+    }
+
+    /** Returns the names in both lists. */
+    public List<String> listNames() {
+        return Stream.concat(changed.stream(), removed.stream())
+                .map(ModelPolicy::getName)
+                .toList();
     }
 
     public List<String> listRemovedNames() {

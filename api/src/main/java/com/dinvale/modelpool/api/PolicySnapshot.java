@@ -46,6 +46,26 @@ public final class PolicySnapshot {
         return models.findModel(name);
     }
 
+    public boolean hasModel(String name) {
+        return findModel(name) != null;
+    }
+
+    public int getModelCount() {
+        return policy.getModelsCount();
+    }
+
+    public List<ModelPolicy> listModels() {
+        return policy.getModelsList();
+    }
+
+    public static boolean hasReserve(ModelPolicy model) {
+        return model.getReserveReplicas() > 0 || model.getReserveSlots() > 0;
+    }
+
+    public List<ModelPolicy> listReservedModels() {
+        return listModels().stream().filter(PolicySnapshot::hasReserve).toList();
+    }
+
     /** Returns the approval of {@code digest} for the model, or null if it is not approved. */
     public @Nullable ApprovedArtifact findApproval(String modelName, String digest) {
         ModelPolicy model = findModel(modelName);

@@ -4,7 +4,6 @@ import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.R
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
 import com.dinvale.modelpool.api.pool.ModelSchema;
-import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
@@ -38,6 +37,7 @@ import com.dinvale.modelpool.transport.RunningNode;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.http.HttpServer;
 import com.dinvale.modelpool.transport.http.NodeEndpoints;
+import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkProtocol;
 import java.util.HashMap;
 import java.util.List;
@@ -125,7 +125,7 @@ public final class ControllerNode implements RunningNode {
         HttpServer.listen(
                 new Transport(httpLoop, node.security()),
                 node.getListenAddress(node.httpPort()),
-                3 * PoolFile.MAX_BYTES,
+                Link.MAX_MESSAGE_BYTES - (1 << 20),
                 adminServer);
         loop.execute(() -> {
             loop.scheduleRepeating(RAFT.leadershipCheckPeriod().toNanos(), this::checkLeadership);

@@ -101,7 +101,7 @@ public final class GatewayNode implements RunningNode {
                                         backend::isReady,
                                         registry -> bindMeters(unboundMeters, registry))))));
         unboundMeters.add(frontend);
-        metrics.setReplyCounts(frontend::getReplyCounts);
+        metrics.setReplyCounts(frontend::takeReplyCounts);
         frontend.setCallListeners(createCallListeners());
         loop.execute(() -> coordination.setPeerReturnListener(frontend::rebalanceConnections));
         LOG.info("gateway serves REST on port {} and gRPC on port {}", frontend.getHttpPort(), frontend.getGrpcPort());

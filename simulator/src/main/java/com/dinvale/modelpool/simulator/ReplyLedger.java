@@ -2,6 +2,7 @@ package com.dinvale.modelpool.simulator;
 
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.core.routing.ModelSummary;
 import com.dinvale.modelpool.core.routing.Router;
@@ -22,7 +23,9 @@ final class ReplyLedger {
     void checkRouter(String gatewayId, Router<String> router) {
         long countedResults = 0;
         long countedFallbacks = 0;
-        for (ModelSummary summary : router.summarizeModels()) {
+        for (ModelSummary summary : router.summarizeModels(router.getPolicy().listModels().stream()
+                .map(ModelPolicy::getName)
+                .toList())) {
             countedResults += Arrays.stream(summary.statistics().getTotals().copyLatencyCounts())
                     .sum();
             countedFallbacks += Arrays.stream(Reason.values())

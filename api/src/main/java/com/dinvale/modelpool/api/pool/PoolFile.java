@@ -41,8 +41,8 @@ import tools.jackson.databind.json.JsonMapper;
  * @param models after parsing, they lack what only the store knows: artifact sizes, manifest hashes and derived memory
  */
 public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<TenantPolicy> tenants) {
-    public static final int MAX_BYTES = 16 << 20;
-    public static final int MAX_MODELS = 20_000;
+    public static final int MAX_BYTES = 64 << 20;
+    public static final int MAX_MODELS = 200_000;
 
     private static final Pattern TAB_INDENTATION = Pattern.compile("^ *+\\t[ \\t]*+\\S", Pattern.MULTILINE);
 

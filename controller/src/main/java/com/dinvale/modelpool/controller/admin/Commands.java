@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates log entries. */
 public final class Commands {
-    /** A whole policy must fit one log entry, with room for what revocations and the leader's own changes add. */
-    private static final int MAX_POLICY_BYTES = 12 << 20;
+    /** A whole policy must fit one link message, with room for what revocations and the leader's own changes add. */
+    private static final int MAX_POLICY_BYTES = 64 << 20;
 
     private static final int MAX_HISTORY_LINES = 20;
     private static final int MAX_LINE_LENGTH = 300;

@@ -58,6 +58,7 @@ final class ModelRoute<P> {
     private final DemandReporter demand;
 
     private long earlyReportNanos;
+    private long usedNanos;
     /** The digest of all serving versions; empty if they have several. */
     private String servingDigest = "";
 
@@ -105,6 +106,21 @@ final class ModelRoute<P> {
         if (servingDigest.isEmpty() || !next.equals(previous)) {
             updateRoles();
         }
+    }
+
+    void markUsed() {
+        usedNanos = model.gateway.scheduler.getNanos();
+    }
+
+    /** Whether nothing refers to this route. A call that is not admitted yet ends within the model's deadline. */
+    boolean isIdle() {
+        return sessions.isEmpty()
+                && occupancy.getCallCount() == 0
+                && !quarantine.hasSuspects()
+                && !servingQueue.loads.isLoading()
+                && queuesByDigest.values().stream().noneMatch(queue -> queue.loads.isLoading())
+                && model.gateway.scheduler.getNanos() - usedNanos
+                        > model.getPolicy().getDeadlineNanos() + THRESHOLDS.blockExpiryNanos();
     }
 
     void applyRouting(ModelRouting routing) {

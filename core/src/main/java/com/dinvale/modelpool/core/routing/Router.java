@@ -1,7 +1,6 @@
 package com.dinvale.modelpool.core.routing;
 
 import com.dinvale.modelpool.api.Failure;
-import com.dinvale.modelpool.api.ModelChanges;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
@@ -9,21 +8,19 @@ import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
-import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.ModelRoutings;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.core.routing.admission.LoadTracker;
 import com.dinvale.modelpool.core.routing.admission.Occupancy;
 import com.dinvale.modelpool.core.routing.admission.Refusals;
 import com.dinvale.modelpool.core.routing.overload.MachineLimiters;
+import com.dinvale.modelpool.core.routing.state.ModelContext;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -40,7 +37,7 @@ public final class Router<P> {
 
     private final RoutingContext context;
     private final ModelRoute.Shared<P> shared;
-    private final Map<String, ModelRoute<P>> routes = new LinkedHashMap<>();
+    private final RouteTable<P> routes;
     private final Set<WorkerConnection<P>> workers = new LinkedHashSet<>();
     private final List<ModelRoute<P>> blockedRoutes = new ArrayList<>();
     private boolean draining;
@@ -56,11 +53,12 @@ public final class Router<P> {
                 new LoadTracker(scheduler, null),
                 new Occupancy(null),
                 new MachineLimiters(context));
+        routes = new RouteTable<>(shared);
     }
 
     /** Starts admission, which may invoke callbacks of {@code caller}. Returns null if it has failed already. */
     public @Nullable CallHandle<P> startCall(InferenceCall<P> caller) {
-        ModelRoute<P> route = routes.get(caller.getModelName());
+        ModelRoute<P> route = routes.openRoute(caller.getModelName());
         String digest = caller.getModelVersion().toLowerCase(Locale.ROOT);
         Failure failure = checkRequest(caller, route, digest);
         if (failure != null) {
@@ -78,7 +76,7 @@ public final class Router<P> {
 
     /** Counts a request that a front end has refused by itself. */
     public void recordRefusal(String modelName, Reason reason) {
-        ModelRoute<P> route = routes.get(modelName);
+        ModelRoute<P> route = routes.openRoute(modelName);
         if (route != null) {
             route.statistics.recordOffer();
             route.statistics.recordFailure(reason);
@@ -119,23 +117,27 @@ public final class Router<P> {
     public void applyPolicy(PolicySnapshot policy) {
         PolicySnapshot previous = context.getPolicy();
         boolean gatewaysChanged = context.setPolicy(policy);
-        ModelChanges changes = policy.compareModels(previous);
-        List<ModelRoute<P>> removedRoutes = changes.listRemovedNames().stream()
-                .map(name -> Objects.requireNonNull(routes.remove(name)))
-                .toList();
-        Set<String> changedApprovalNames = new HashSet<>(changes.listRemovedNames());
+        Set<String> changedApprovalNames = new HashSet<>();
+        List<ModelRoute<P>> removedRoutes = new ArrayList<>();
         List<ModelRoute<P>> changedRoutes = new ArrayList<>();
-        for (ModelPolicy model : changes.changed()) {
-            ModelRoute<P> route = routes.computeIfAbsent(model.getName(), _ -> new ModelRoute<>(shared, model));
-            route.setPolicy(model);
-            changedRoutes.add(route);
-            ModelPolicy known = previous.findModel(model.getName());
-            if (known == null || !known.getApprovedList().equals(model.getApprovedList())) {
-                changedApprovalNames.add(model.getName());
+        for (String name : policy.compareModels(previous).listNames()) {
+            ModelRoute<P> route = routes.findRoute(name);
+            ModelPolicy model = route == null ? null : policy.findModel(name);
+            if (route == null
+                    || model == null
+                    || !route.model.getPolicy().getApprovedList().equals(model.getApprovedList())) {
+                changedApprovalNames.add(name);
+            }
+            if (route != null && model != null) {
+                route.setPolicy(model);
+                changedRoutes.add(route);
+            } else if (route != null) {
+                routes.removeRoute(name);
+                removedRoutes.add(route);
             }
         }
         if (gatewaysChanged) {
-            routes.values().forEach(ModelRoute::onGatewaysChanged);
+            routes.getRoutes().forEach(ModelRoute::onGatewaysChanged);
         }
         removedRoutes.forEach(ModelRoute::failUnservableCalls);
         changedRoutes.forEach(ModelRoute::failUnservableCalls);
@@ -145,12 +147,7 @@ public final class Router<P> {
 
     /** Applies what the leader says about the versions that serve. */
     public void applyRoutings(ModelRoutings routings) {
-        for (ModelRouting routing : routings.getModelsList()) {
-            ModelRoute<P> route = routes.get(routing.getModel());
-            if (route != null) {
-                route.applyRouting(routing);
-            }
-        }
+        routings.getModelsList().forEach(routes::applyRouting);
         if (routings.getLinkedWorkersRequested()) {
             DemandReport.Builder report = DemandReport.newBuilder();
             workers.forEach(worker -> worker.addLinkedWorker(report));
@@ -168,7 +165,7 @@ public final class Router<P> {
         blockedRoutes.forEach(route -> route.blockLoads(null));
         blockedRoutes.clear();
         for (BlockedModel model : blocked.getModelsList()) {
-            ModelRoute<P> route = routes.get(model.getModel());
+            ModelRoute<P> route = routes.openRoute(model.getModel());
             if (route != null) {
                 blockedRoutes.add(route);
                 route.blockLoads(model.getCause());
@@ -188,13 +185,13 @@ public final class Router<P> {
 
     /** Whether a replica is routable; an empty {@code digest} stands for any approved one. */
     public boolean isModelReady(String modelName, String digest) {
-        ModelRoute<P> route = routes.get(modelName);
+        ModelRoute<P> route = routes.findRoute(modelName);
         return route != null && route.replicas.hasReplica(digest);
     }
 
     /** Returns the signature that a replica reported; for an empty {@code digest}, that of a version that serves. */
     public @Nullable ModelSignature findSignature(String modelName, String digest) {
-        ModelRoute<P> route = routes.get(modelName);
+        ModelRoute<P> route = routes.findRoute(modelName);
         if (route == null) {
             return null;
         }
@@ -233,8 +230,20 @@ public final class Router<P> {
         return context.getReplyTimeoutNanos();
     }
 
-    public List<ModelSummary> summarizeModels() {
-        return routes.values().stream().map(ModelRoute::createSummary).toList();
+    /** Describes those of {@code modelNames} that are in use. */
+    public List<ModelSummary> summarizeModels(List<String> modelNames) {
+        return modelNames.stream()
+                .map(routes::findRoute)
+                .filter(Objects::nonNull)
+                .map(ModelRoute::createSummary)
+                .toList();
+    }
+
+    /** Describes a model that is not in use. Any thread may call this. */
+    public ModelSummary summarizeUnusedModel(ModelPolicy model) {
+        ModelStatistics statistics = new ModelStatistics(new ModelContext(context, model, () -> 0), _ -> {});
+        statistics.updateDigests();
+        return new ModelSummary(model.getName(), statistics, 0, 0, 0, 0, 0, 1);
     }
 
     /** Stops the periodic timers. */

@@ -24,7 +24,6 @@ import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import com.dinvale.modelpool.core.routing.state.VersionRoles;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -37,7 +36,7 @@ public final class WorkerConnection<P> {
     private final RoutingContext context;
     private final RouterHost<P> host;
     private final DemandReporter demand;
-    private final Map<String, ModelRoute<P>> routes;
+    private final RouteTable<P> routes;
     private final Set<WorkerConnection<P>> connections;
     private final WorkerSession<P> session;
     private final PolicyRelay relay;
@@ -55,12 +54,12 @@ public final class WorkerConnection<P> {
     /** The worker's clock can check the lease. Until then, its results could follow the end of the lease unnoticed. */
     private boolean routable;
 
-    /** The connection is one of {@code connections} until it closes. {@code routes} is the router's live map. */
+    /** The connection is one of {@code connections} until it closes.  */
     WorkerConnection(
             String workerId,
             WorkerChannel<P> channel,
             ModelRoute.Shared<P> shared,
-            Map<String, ModelRoute<P>> routes,
+            RouteTable<P> routes,
             Set<WorkerConnection<P>> connections) {
         this.workerId = workerId;
         this.routes = routes;
@@ -119,7 +118,7 @@ public final class WorkerConnection<P> {
     }
 
     private void recordCrash(ReplicaCrash crash) {
-        ModelRoute<P> route = routes.get(crash.getModel());
+        ModelRoute<P> route = routes.findRoute(crash.getModel());
         // The crash of an unproven version counts against that version, and not against the inputs.
         boolean unproven = replicas.stream()
                 .anyMatch(ready -> ready.route.equals(route)
@@ -167,7 +166,7 @@ public final class WorkerConnection<P> {
         LinkedWorker.Builder worker =
                 report.addLinkedWorkersBuilder().setWorkerId(workerId).setSlotCount(own.getSlotCount());
         for (ReplicaStatus status : own.getReplicasList()) {
-            ModelRoute<P> route = routes.get(status.getModel());
+            ModelRoute<P> route = routes.openRoute(status.getModel());
             if (route != null
                     && status.getState() != ReplicaState.DRAINING
                     && route.model.getRoles().getRole(RolloutRecords.getVersion(status)) == VersionRoles.Role.SERVING) {
@@ -219,7 +218,7 @@ public final class WorkerConnection<P> {
                 received.toBuilder().setWorkerId(workerId).clearMachineId().clearReplicas();
         for (ReplicaStatus status : received.getReplicasList()) {
             ReplicaStatus.Builder shared = status.toBuilder();
-            ModelRoute<P> route = routes.get(status.getModel());
+            ModelRoute<P> route = routes.openRoute(status.getModel());
             ApprovedArtifact approval = context.getPolicy().findApproval(status.getModel(), status.getDigest());
             if (route != null && approval != null) {
                 shared.setModel(route.model.name).setDigest(approval.getDigest());
@@ -237,7 +236,7 @@ public final class WorkerConnection<P> {
     private void updateReplicas() {
         ReplicaTable own = Objects.requireNonNullElse(getOwnTable(), ReplicaTable.getDefaultInstance());
         for (ModelRouting routing : own.getRoutingsList()) {
-            ModelRoute<P> route = routes.get(routing.getModel());
+            ModelRoute<P> route = routes.openRoute(routing.getModel());
             if (route != null) {
                 route.applyRouting(routing);
             }
@@ -254,7 +253,7 @@ public final class WorkerConnection<P> {
         loadTrackers = new ArrayList<>(0);
         replicas = new ArrayList<>(statuses.size());
         for (ReplicaStatus status : statuses) {
-            ModelRoute<P> route = routes.get(status.getModel());
+            ModelRoute<P> route = routes.openRoute(status.getModel());
             if (route == null || !route.model.isApproved(status.getDigest())) {
                 continue;
             }

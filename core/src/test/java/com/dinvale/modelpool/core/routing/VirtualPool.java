@@ -35,6 +35,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -300,10 +301,10 @@ final class VirtualPool {
         }
 
         ModelSummary getSummary(String model) {
-            return router.summarizeModels().stream()
-                    .filter(summary -> summary.model().equals(model))
+            return router.summarizeModels(List.of(model)).stream()
                     .findFirst()
-                    .orElseThrow();
+                    .orElseGet(() -> router.summarizeUnusedModel(
+                            Objects.requireNonNull(router.getPolicy().findModel(model))));
         }
 
         @Override

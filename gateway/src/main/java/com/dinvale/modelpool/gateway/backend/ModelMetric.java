@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.backend;
 
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.core.routing.ModelStatistics;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
 import com.dinvale.modelpool.core.routing.ModelSummary;
@@ -15,7 +16,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * A metric with series for every model, in Prometheus's text format. The Prometheus library needs all series of a metric
+ * A metric with series by model, in Prometheus's text format. The Prometheus library needs all series of a metric
  * in memory at once; this writes them model by model. Model names and digests have no character that needs an escape.
  */
 record ModelMetric(String name, String type, String help, SeriesWriter writer) {
@@ -30,15 +31,24 @@ record ModelMetric(String name, String type, String help, SeriesWriter writer) {
     private static final Map<AttemptEvent, String> EVENT_LABELS =
             createLabels(AttemptEvent.class, event -> "event=\"" + event.name().toLowerCase(Locale.ROOT) + "\",");
 
-    /** A counter is exported from 0, or {@code rate()} would miss its first burst. */
-    static final List<ModelMetric> ALL = List.of(
+    /** The metrics that also have the series of {@link ModelSelection#OTHER_MODELS}. */
+    static final List<ModelMetric> REPLIES = List.of(
             new ModelMetric(
                     "requests_total", "counter", "Terminal replies, by outcome and reason", Series::writeReplies),
             new ModelMetric(
                     "request_duration_seconds",
                     "histogram",
                     "Time from the arrival of a request to its result",
-                    Series::writeDurations),
+                    Series::writeDurations));
+
+    /** The one series that a model with a reserve has even if thousands have one. */
+    static final ModelMetric BRIEF =
+            createGauge("ready_replicas", "Ready, approved replicas", ModelSummary::readyReplicaCount);
+
+    /** A counter is exported from 0, or {@code rate()} would miss its first burst. */
+    static final List<ModelMetric> ALL = List.of(
+            REPLIES.getFirst(),
+            REPLIES.getLast(),
             new ModelMetric("attempts_total", "counter", "Dispatches to workers, by event", Series::writeAttempts),
             new ModelMetric(
                     "ejections_total",
@@ -53,7 +63,7 @@ record ModelMetric(String name, String type, String help, SeriesWriter writer) {
                     "histogram",
                     "Time from the arrival of a request to its result, by digest",
                     Series::writeDigestDurations),
-            createGauge("ready_replicas", "Ready, approved replicas", ModelSummary::readyReplicaCount),
+            BRIEF,
             createGauge("ejected_replicas", "Ready replicas out of routing", ModelSummary::ejectedReplicaCount),
             createGauge(
                     "concurrency_limit",
@@ -76,6 +86,20 @@ record ModelMetric(String name, String type, String help, SeriesWriter writer) {
     private static ModelMetric createGauge(String name, String help, ToIntFunction<ModelSummary> value) {
         return new ModelMetric(
                 name, "gauge", help, series -> series.writeValue("", "", value.applyAsInt(series.model())));
+    }
+
+    /** Returns an upper bound on the mean size of a line of {@code model}, without a digest. */
+    static int estimateLineBytes(ModelPolicy model) {
+        return 88 + model.getName().length();
+    }
+
+    /** Returns an upper bound on the size of all series of {@code model}. */
+    static int estimateBytes(ModelPolicy model) {
+        int histogramLineCount = BUCKET_LABELS.size() + 2;
+        int lineCount = REASON_LABELS.size() + histogramLineCount + EVENT_LABELS.size() + ALL.size() - 4;
+        int digestLineCount = model.getApprovedCount() > 1 ? model.getApprovedCount() * (histogramLineCount + 4) : 0;
+        return (lineCount + digestLineCount) * estimateLineBytes(model)
+                + digestLineCount * Series.formatDigest(model.getActiveDigest()).length();
     }
 
     void appendHeader(StringBuilder text) {

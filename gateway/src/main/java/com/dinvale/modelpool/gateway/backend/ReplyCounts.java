@@ -4,14 +4,13 @@ import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.core.routing.ModelStatistics;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** One model's terminal replies, counted where they are written. Thread-safe. */
 @SuppressWarnings("EnumOrdinal")
 public final class ReplyCounts {
-    /** Stands for a model that has had no request. */
-    public static final ReplyCounts NONE = new ReplyCounts();
 
     private final AtomicLongArray failureCounts = new AtomicLongArray(Reason.values().length);
     private final AtomicLongArray latencyCounts =
@@ -26,6 +25,30 @@ public final class ReplyCounts {
         int index = Collections.binarySearch(ModelStatistics.LATENCY_BUCKET_SECONDS, (double) latencyNanos / 1e9);
         latencyCounts.incrementAndGet(index < 0 ? -index - 1 : index);
         latencySumNanos.addAndGet(latencyNanos);
+    }
+
+    public long countReplies() {
+        long count = 0;
+        for (AtomicLongArray counts : List.of(failureCounts, latencyCounts)) {
+            for (int index = 0; index < counts.length(); index++) {
+                count += counts.get(index);
+            }
+        }
+        return count;
+    }
+
+    /** Adds these counts to {@code target}, resets them, and returns {@code target}. No concurrent reply is lost. */
+    public ReplyCounts moveTo(ReplyCounts target) {
+        moveCounts(failureCounts, target.failureCounts);
+        moveCounts(latencyCounts, target.latencyCounts);
+        target.latencySumNanos.addAndGet(latencySumNanos.getAndSet(0));
+        return target;
+    }
+
+    private static void moveCounts(AtomicLongArray source, AtomicLongArray target) {
+        for (int index = 0; index < source.length(); index++) {
+            target.addAndGet(index, source.getAndSet(index, 0));
+        }
     }
 
     long getFailureCount(Reason reason) {

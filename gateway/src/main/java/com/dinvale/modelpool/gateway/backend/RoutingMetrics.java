@@ -2,6 +2,8 @@ package com.dinvale.modelpool.gateway.backend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.core.routing.ModelSummary;
 import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.transport.NodeLoop;
@@ -12,37 +14,46 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exposes the router's counters. Those of all models can exceed the heap, so they follow the node's other metrics in
+ * Exposes the router's counters. Those of the models have up to 4.5 MB, so they follow the node's other metrics in
  * chunks, each of which is created when its predecessor has been sent.
  */
 public final class RoutingMetrics implements MeterBinder {
     private static final int CHUNK_BYTES = 16 << 10;
-    private static final Comparator<ModelSummary> BY_NAME = Comparator.comparing(ModelSummary::model);
+    private static final Comparator<Row> BY_NAME =
+            Comparator.comparing(row -> row.model().model());
 
     private final NodeLoop loop;
     private final Router<?> router;
-    private volatile Function<String, ReplyCounts> replyCounts = _ -> ReplyCounts.NONE;
+    private volatile Supplier<Map<String, ReplyCounts>> recentReplies = Map::of;
 
     // Confined to the scrape thread. All scrapes in progress share them.
     private final StringBuilder text = new StringBuilder();
-    private List<ModelSummary> sortedModels = List.of();
+    private final ModelSelection selection = new ModelSelection();
+    private List<Row> sortedRows = List.of();
+
+    /** One value of the label {@code model}, and the metrics that have it. */
+    private record Row(ModelSummary model, ReplyCounts replies, List<ModelMetric> metrics) {}
 
     public RoutingMetrics(NodeLoop loop, Router<?> router) {
         this.loop = loop;
         this.router = router;
     }
 
-    /** {@code source} finds the counts of a model by its name, on any thread. */
-    public void setReplyCounts(Function<String, ReplyCounts> source) {
-        replyCounts = source;
+    /** {@code source} returns the replies since its previous call, by model, on any thread. */
+    public void setReplyCounts(Supplier<Map<String, ReplyCounts>> source) {
+        recentReplies = source;
     }
 
     @Override
@@ -67,10 +78,36 @@ public final class RoutingMetrics implements MeterBinder {
                         : response);
     }
 
+    private List<Row> selectRows() {
+        PolicySnapshot policy = router.getPolicy();
+        List<ModelSelection.Choice> choices = selection.selectModels(policy, recentReplies.get());
+        Map<String, ModelSummary> summaries = new HashMap<>();
+        loop.callAndWait(() -> router.summarizeModels(
+                        choices.stream().map(ModelSelection.Choice::name).toList()))
+                .forEach(summary -> summaries.put(summary.model(), summary));
+        List<Row> rows = new ArrayList<>();
+        ReplyCounts otherReplies = selection.getOtherReplies();
+        if (choices.size() < policy.getModelCount() || otherReplies.countReplies() > 0) {
+            ModelPolicy other = ModelPolicy.newBuilder()
+                    .setName(ModelSelection.OTHER_MODELS)
+                    .build();
+            rows.add(new Row(router.summarizeUnusedModel(other), otherReplies, ModelMetric.REPLIES));
+        }
+        for (ModelSelection.Choice choice : choices) {
+            rows.add(new Row(
+                    Objects.requireNonNullElseGet(
+                            summaries.get(choice.name()),
+                            () -> router.summarizeUnusedModel(Objects.requireNonNull(policy.findModel(choice.name())))),
+                    choice.replies(),
+                    choice.brief() ? List.of(ModelMetric.BRIEF) : ModelMetric.ALL));
+        }
+        return rows;
+    }
+
     /** The position of one scrape. It is a name, not an index, because a later scrape may replace the list of models. */
     private final class Scrape implements StreamedResponse.ChunkSource {
         private int metricIndex;
-        private @Nullable ModelSummary lastModel;
+        private @Nullable Row lastRow;
 
         @Override
         public CompletableFuture<byte[]> readChunk() {
@@ -78,10 +115,8 @@ public final class RoutingMetrics implements MeterBinder {
         }
 
         private byte[] createChunk() {
-            if (metricIndex == 0 && lastModel == null) {
-                sortedModels = loop.callAndWait(router::summarizeModels).stream()
-                        .sorted(BY_NAME)
-                        .toList();
+            if (metricIndex == 0 && lastRow == null) {
+                sortedRows = selectRows();
             }
             text.setLength(0);
             while (text.length() < CHUNK_BYTES && metricIndex < ModelMetric.ALL.size()) {
@@ -92,20 +127,22 @@ public final class RoutingMetrics implements MeterBinder {
 
         private void continueMetric(ModelMetric metric) {
             int index = 0;
-            if (lastModel == null) {
+            if (lastRow == null) {
                 metric.appendHeader(text);
             } else {
-                index = Math.abs(Collections.binarySearch(sortedModels, lastModel, BY_NAME) + 1);
+                index = Math.abs(Collections.binarySearch(sortedRows, lastRow, BY_NAME) + 1);
             }
-            for (ModelSummary model : sortedModels.subList(index, sortedModels.size())) {
-                metric.appendSeries(text, model, replyCounts.apply(model.model()));
+            for (Row row : sortedRows.subList(index, sortedRows.size())) {
+                if (row.metrics().contains(metric)) {
+                    metric.appendSeries(text, row.model(), row.replies());
+                }
                 if (text.length() >= CHUNK_BYTES) {
-                    lastModel = model;
+                    lastRow = row;
                     return;
                 }
             }
             metricIndex++;
-            lastModel = null;
+            lastRow = null;
         }
     }
 }

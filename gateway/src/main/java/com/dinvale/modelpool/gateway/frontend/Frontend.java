@@ -18,6 +18,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -112,8 +113,9 @@ public final class Frontend implements MeterBinder, AutoCloseable {
         state.callListeners = List.copyOf(listeners);
     }
 
-    public ReplyCounts getReplyCounts(String modelName) {
-        return state.getReplyCounts(modelName);
+    /** Returns the replies since the previous call, by model. Any thread may call this. */
+    public Map<String, ReplyCounts> takeReplyCounts() {
+        return state.accounts.takeReplyCounts();
     }
 
     /** Asks the present clients to reconnect soon, because a load balancer now has another gateway to choose. */

@@ -39,6 +39,9 @@ final class FrontendState {
 
         /** When a reservation last failed; 0 if none has. */
         volatile long exhaustedNanos;
+
+        /** After this time, no call uses the account. */
+        volatile long expiryNanos;
     }
 
     final InferenceBackend backend;
@@ -70,8 +73,7 @@ final class FrontendState {
 
     private final IoLoops ioLoops;
     private final Map<NodeLoop, ConnectionLoop> loops = new ConcurrentHashMap<>();
-    private final Map<String, ModelAccount> accounts = new ConcurrentHashMap<>();
-    private final ModelAccount unknownModelAccount = new ModelAccount();
+    final ModelAccounts accounts = new ModelAccounts();
 
     /** Confined to the routing loop. */
     private boolean started;
@@ -118,18 +120,8 @@ final class FrontendState {
         return !started;
     }
 
-    /** Names that the policy does not have share one account. */
     ModelAccount getAccount(@Nullable ModelPolicy model) {
-        if (model == null) {
-            return unknownModelAccount;
-        }
-        ModelAccount account = accounts.get(model.getName());
-        return account != null ? account : accounts.computeIfAbsent(model.getName(), _ -> new ModelAccount());
-    }
-
-    ReplyCounts getReplyCounts(String modelName) {
-        ModelAccount account = accounts.get(modelName);
-        return account == null ? ReplyCounts.NONE : account.replyCounts;
+        return accounts.getAccount(model);
     }
 
     /** Creates an overload or a fallback that the front end itself has decided. */
@@ -176,6 +168,6 @@ final class FrontendState {
     void startSweep() {
         callLoops.sampleUtilization();
         loops.values().forEach(ConnectionLoop::startSweep);
-        accounts.keySet().removeIf(name -> backend.getPolicy().findModel(name) == null);
+        accounts.sweepAccounts(backend.getPolicy(), routingLoop.loop.getNanos());
     }
 }

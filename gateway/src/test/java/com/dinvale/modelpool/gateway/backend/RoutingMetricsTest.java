@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
-import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
@@ -22,10 +21,10 @@ import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -33,6 +32,17 @@ import org.junit.jupiter.api.Test;
 class RoutingMetricsTest {
     @AutoClose
     private final NodeLoop loop = new NodeLoop("metrics-test");
+
+    private final Router<String> router = loop.callAndWait(
+            () -> new Router<>(loop, new Random(1), new IdleHost(), RoutingOptions.createDefault("gateway")));
+    private final Map<String, ReplyCounts> recentReplies = new ConcurrentHashMap<>();
+    private final HttpHandler endpoints = createEndpoints();
+
+    private HttpHandler createEndpoints() {
+        RoutingMetrics metrics = new RoutingMetrics(loop, router);
+        metrics.setReplyCounts(() -> recentReplies);
+        return metrics.extendEndpoints(new NodeEndpoints(Security.LOOPBACK, () -> true, _ -> {}));
+    }
 
     private static final class IdleHost implements RouterHost<String> {
         @Override
@@ -55,14 +65,18 @@ class RoutingMetricsTest {
         public void releasePayload(String payload) {}
     }
 
-    private void applyModels(Router<String> router, int revision, IntStream modelIndexes) {
+    private void applyModels(int revision, IntStream modelIndexes, int reserveCount) {
         Policy.Builder policy = Policy.newBuilder().setRevision(revision);
         modelIndexes.forEach(index -> policy.addModelsBuilder()
                 .setName("model-" + index)
+                .setReserveReplicas(index < reserveCount ? 1 : 0)
                 .setQuotaRate(1)
                 .setQuotaBurst(1)
                 .setDeadlineNanos(1_000_000_000));
-        loop.execute(() -> router.applyPolicy(new PolicySnapshot(policy.build())));
+        loop.callAndWait(() -> {
+            router.applyPolicy(new PolicySnapshot(policy.build()));
+            return true;
+        });
     }
 
     private static StreamedResponse.ChunkSource startScrape(HttpHandler endpoints) {
@@ -75,32 +89,81 @@ class RoutingMetricsTest {
         return ((StreamedResponse) endpoints.handleCall(call).join()).getChunks();
     }
 
-    @Test
-    void largestPoolIsScrapedInSmallChunksWhileItChanges() {
-        Router<String> router = loop.callAndWait(
-                () -> new Router<>(loop, new Random(1), new IdleHost(), RoutingOptions.createDefault("gateway")));
-        HttpHandler endpoints = new RoutingMetrics(loop, router)
-                .extendEndpoints(new NodeEndpoints(Security.LOOPBACK, () -> true, _ -> {}));
-        applyModels(router, 1, IntStream.range(0, PoolFile.MAX_MODELS));
-        StreamedResponse.ChunkSource scrape = startScrape(endpoints);
-        List<String> resultSeries = new ArrayList<>();
-        int chunkCount = 0;
+    private static String readScrape(StreamedResponse.ChunkSource scrape) {
+        StringBuilder text = new StringBuilder();
         for (byte[] chunk = scrape.readChunk().join();
                 chunk.length > 0;
                 chunk = scrape.readChunk().join()) {
             assertThat(chunk.length).isLessThan(32 << 10);
-            new String(chunk, UTF_8)
-                    .lines()
-                    .filter(line -> line.contains("\"OK\""))
-                    .forEach(resultSeries::add);
-            if (++chunkCount == 10) {
-                applyModels(router, 2, IntStream.range(2, PoolFile.MAX_MODELS));
-                startScrape(endpoints).readChunk().join();
-            }
+            text.append(new String(chunk, UTF_8));
         }
-        assertThat(resultSeries)
-                .hasSize(PoolFile.MAX_MODELS)
-                .contains("modelpool_gateway_requests_total{model=\"model-7\",outcome=\"result\",reason=\"OK\"} 0.0");
-        assertThat(Set.copyOf(resultSeries)).hasSize(PoolFile.MAX_MODELS);
+        return text.toString();
+    }
+
+    private static List<String> listResultSeries(String text) {
+        return text.lines().filter(line -> line.contains("\"OK\"")).toList();
+    }
+
+    private static String formatResults(String model, int count) {
+        return "modelpool_gateway_requests_total{model=\"" + model + "\",outcome=\"result\",reason=\"OK\"} " + count
+                + ".0";
+    }
+
+    private void recordResults(int modelIndex, int count) {
+        ReplyCounts counts = recentReplies.computeIfAbsent("model-" + modelIndex, _ -> new ReplyCounts());
+        IntStream.range(0, count).forEach(_ -> counts.recordResult(1));
+    }
+
+    @Test
+    void smallPoolIsScrapedWholeInSmallChunksWhileItChanges() {
+        applyModels(1, IntStream.range(0, 600), 0);
+        StreamedResponse.ChunkSource scrape = startScrape(endpoints);
+        String firstChunk = new String(scrape.readChunk().join(), UTF_8);
+
+        applyModels(2, IntStream.range(2, 600), 0);
+        startScrape(endpoints).readChunk().join();
+
+        assertThat(listResultSeries(firstChunk + readScrape(scrape)))
+                .hasSize(600)
+                .doesNotHaveDuplicates()
+                .contains(formatResults("model-7", 0));
+    }
+
+    @Test
+    void largePoolHasSeriesForReservesAndBusiestModelsAndAnExactSum() {
+        applyModels(1, IntStream.range(0, 50_000), 3);
+        IntStream.range(100, 5100).forEach(index -> recordResults(index, 1));
+        recordResults(40_000, 9);
+        String first = readScrape(startScrape(endpoints));
+
+        IntStream.range(10_000, 15_000).forEach(index -> recordResults(index, 2));
+        recordResults(40_000, 1);
+        String second = readScrape(startScrape(endpoints));
+
+        assertThat(second.length()).isBetween(2_000_000, 5_000_000);
+        // Beside the models with one result, there are three reserves, the busiest model and the others.
+        int firstOtherCount = 5000 - (listResultSeries(first).size() - 5);
+        int secondOtherCount = 2 * (5000 - (listResultSeries(second).size() - 5));
+        assertThat(listResultSeries(first))
+                .contains(
+                        formatResults("model-2", 0),
+                        formatResults("model-40000", 9),
+                        formatResults("(other)", firstOtherCount));
+        assertThat(listResultSeries(second))
+                .contains(
+                        formatResults("model-2", 0),
+                        formatResults("model-40000", 10),
+                        formatResults("(other)", firstOtherCount + secondOtherCount));
+    }
+
+    @Test
+    void eachOfThousandsOfReservesKeepsOneSeries() {
+        applyModels(1, IntStream.range(0, 20_000), 8000);
+
+        String text = readScrape(startScrape(endpoints));
+
+        assertThat(text.length()).isLessThan(5_000_000);
+        assertThat(text.lines().filter(line -> line.startsWith("modelpool_gateway_ready_replicas{")))
+                .hasSize(8000);
     }
 }

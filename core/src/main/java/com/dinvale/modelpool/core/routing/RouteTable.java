@@ -1,0 +1,92 @@
+package com.dinvale.modelpool.core.routing;
+
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelRouting;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routes of the models that are in use at one gateway. A route is created at its model's first request or replica, so
+ * the other models of the policy cost nothing.
+ */
+final class RouteTable<P> {
+    /** Up to this many routes, idle ones keep their measurements and counters. */
+    static final int RETAINED_ROUTE_COUNT = 1024;
+
+    /** With each new route, so many old ones are checked. At most a third of the routes are then idle. */
+    private static final int CHECKS_PER_ROUTE = 3;
+
+    private final ModelRoute.Shared<P> shared;
+
+    /** The least recently checked one first. */
+    private final SequencedMap<String, ModelRoute<P>> routes = new LinkedHashMap<>();
+
+    RouteTable(ModelRoute.Shared<P> shared) {
+        this.shared = shared;
+    }
+
+    /** Returns null for a model that is not in use. */
+    @Nullable
+    ModelRoute<P> findRoute(String modelName) {
+        return routes.get(modelName);
+    }
+
+    /** Creates the route if there is none. Returns null if the policy has no such model. */
+    @Nullable
+    ModelRoute<P> openRoute(String modelName) {
+        ModelRoute<P> route = routes.get(modelName);
+        if (route == null) {
+            ModelPolicy model = shared.context().getPolicy().findModel(modelName);
+            if (model == null) {
+                return null;
+            }
+            dropIdleRoutes();
+            route = new ModelRoute<>(shared, model);
+            route.setPolicy(model);
+            routes.put(model.getName(), route);
+        }
+        route.markUsed();
+        return route;
+    }
+
+    private void dropIdleRoutes() {
+        for (int count = 0; count < CHECKS_PER_ROUTE && routes.size() >= RETAINED_ROUTE_COUNT; count++) {
+            ModelRoute<P> route = routes.pollFirstEntry().getValue();
+            if (!route.isIdle() || !followsFromPolicy(route.model.getRoles().routing(), route.model.getPolicy())) {
+                routes.put(route.model.name, route);
+            }
+        }
+    }
+
+    /** A model that is not in use gets a route only if {@code routing} says more than its policy. */
+    void applyRouting(ModelRouting routing) {
+        ModelRoute<P> route = routes.get(routing.getModel());
+        if (route == null) {
+            ModelPolicy model = shared.context().getPolicy().findModel(routing.getModel());
+            route = model == null || followsFromPolicy(routing, model) ? null : openRoute(model.getName());
+        }
+        if (route != null) {
+            route.applyRouting(routing);
+        }
+    }
+
+    private static boolean followsFromPolicy(ModelRouting routing, ModelPolicy model) {
+        return RolloutRecords.createRouting(model)
+                .setPolicyRevision(routing.getPolicyRevision())
+                .setTerm(routing.getTerm())
+                .setSequence(routing.getSequence())
+                .build()
+                .equals(routing);
+    }
+
+    void removeRoute(String modelName) {
+        routes.remove(modelName);
+    }
+
+    Collection<ModelRoute<P>> getRoutes() {
+        return routes.values();
+    }
+}

@@ -1,0 +1,79 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.gateway.backend.ReplyCounts;
+import com.dinvale.modelpool.gateway.frontend.FrontendState.ModelAccount;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The accounts of the models that have had recent requests. Thread-safe. */
+final class ModelAccounts {
+    /** Up to this many accounts, idle ones stay. */
+    static final int RETAINED_COUNT = 1024;
+
+    /** Bounds the time that one sweep takes on the routing loop. */
+    private static final int CHECKS_PER_SWEEP = 512;
+
+    /** A call has written its reply this long after its deadline. */
+    static final long IDLE_NANOS = 60_000_000_000L;
+
+    private final Map<String, ModelAccount> accounts = new ConcurrentHashMap<>();
+    private final ModelAccount unknownModelAccount = new ModelAccount();
+    private final ReplyCounts droppedCounts = new ReplyCounts();
+    private volatile long sweepNanos;
+
+    /** Confined to the sweeping thread. */
+    private Iterator<Map.Entry<String, ModelAccount>> unchecked = Collections.emptyIterator();
+
+    /** Names that the policy does not have share one account. */
+    ModelAccount getAccount(@Nullable ModelPolicy model) {
+        if (model == null) {
+            return unknownModelAccount;
+        }
+        long expiryNanos = sweepNanos + model.getDeadlineNanos() + IDLE_NANOS;
+        ModelAccount account = accounts.get(model.getName());
+        if (account != null && account.expiryNanos == expiryNanos) {
+            return account;
+        }
+        return accounts.compute(model.getName(), (_, known) -> {
+            ModelAccount used = known == null ? new ModelAccount() : known;
+            used.expiryNanos = expiryNanos;
+            return used;
+        });
+    }
+
+    /** Drops some of the accounts that are idle or have no model. */
+    void sweepAccounts(PolicySnapshot policy, long nowNanos) {
+        sweepNanos = nowNanos;
+        if (!unchecked.hasNext()) {
+            unchecked = accounts.entrySet().iterator();
+        }
+        for (int count = 0; count < CHECKS_PER_SWEEP && unchecked.hasNext(); count++) {
+            accounts.computeIfPresent(unchecked.next().getKey(), (name, account) -> {
+                if (policy.hasModel(name)
+                        && (accounts.size() <= RETAINED_COUNT || account.expiryNanos - nowNanos > 0)) {
+                    return account;
+                }
+                account.replyCounts.moveTo(droppedCounts);
+                return null;
+            });
+        }
+    }
+
+    /** Returns the replies since the previous call, by model. Those of dropped accounts have an empty name. */
+    Map<String, ReplyCounts> takeReplyCounts() {
+        Map<String, ReplyCounts> taken = new HashMap<>();
+        accounts.forEach((name, account) -> {
+            if (account.replyCounts.countReplies() > 0) {
+                taken.put(name, account.replyCounts.moveTo(new ReplyCounts()));
+            }
+        });
+        taken.put("", droppedCounts.moveTo(new ReplyCounts()));
+        return taken;
+    }
+}
