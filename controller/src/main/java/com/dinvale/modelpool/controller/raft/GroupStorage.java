@@ -125,8 +125,16 @@ record GroupStorage(Path directory, GroupOrigin origin) {
         return directory.resolve("raft");
     }
 
+    private Path getGroupDirectory() {
+        return getRaftDirectory().resolve(getGroup().getGroupId());
+    }
+
     private Path getLogDirectory() {
-        return getRaftDirectory().resolve(getGroup().getGroupId()).resolve("current");
+        return getGroupDirectory().resolve("current");
+    }
+
+    private Path getSnapshotDirectory() {
+        return getGroupDirectory().resolve("sm");
     }
 
     /** Moves an unreadable log to {@code raft.damaged}, replacing any earlier one. */
@@ -137,12 +145,35 @@ record GroupStorage(Path directory, GroupOrigin origin) {
         Files.move(getRaftDirectory(), damaged);
     }
 
-    /** Deletes Ratis's lists of the members, which have no checksum and would override the origin's. */
-    void prepareRaftDirectory() throws IOException {
+    /**
+     * Leaves exactly the snapshot and the log that {@link #readLogEnd} replays, because Ratis does not recover from a crash
+     * during the installation of a snapshot (journal/bugs/crash-during-snapshot-installation.md). Also deletes Ratis's
+     * lists of the members, which have no checksum and would override the origin's.
+     */
+    LogEnd prepareRaftDirectory() throws IOException {
         Files.createDirectories(getRaftDirectory());
         StateFiles.syncPath(directory);
         Files.deleteIfExists(getLogDirectory().resolve(METADATA_FILE + ".conf"));
         Files.deleteIfExists(getLogDirectory().resolve(METADATA_FILE + ".bootstrap"));
+        Path snapshot = findSnapshot();
+        List<Path> obsoleteSegments = new ArrayList<>();
+        LogEnd end = replayLog(snapshot, obsoleteSegments);
+        if (snapshot != null) {
+            // The snapshot must be durable before anything that it replaces is deleted.
+            StateFiles.syncPath(snapshot);
+            Files.move(snapshot, Files.createDirectories(getSnapshotDirectory()).resolve(snapshot.getFileName()));
+            StateFiles.syncPath(getSnapshotDirectory());
+            StateFiles.syncPath(getGroupDirectory());
+        }
+        for (Path replaced : listReplacedSnapshotDirectories()) {
+            FileUtils.deleteFully(replaced);
+        }
+        // The segment that shows a divergence must outlast the later ones, in case of another crash.
+        for (Path segment : obsoleteSegments.reversed()) {
+            Files.delete(segment);
+            StateFiles.syncPath(getLogDirectory());
+        }
+        return end;
     }
 
     /** Checks Ratis's file of the current term and vote, without which it opens no log. */
@@ -186,31 +217,62 @@ record GroupStorage(Path directory, GroupOrigin origin) {
      * @throws CorruptionException if the content is wrong; any other failure may be transient
      */
     LogEnd readLogEnd() throws IOException {
-        Path groupDirectory = getRaftDirectory().resolve(getGroup().getGroupId());
-        Path snapshot = listFiles(groupDirectory.resolve("sm")).stream()
-                .filter(path -> SimpleStateMachineStorage.SNAPSHOT_REGEX
-                        .matcher(path.getFileName().toString())
-                        .matches())
-                .max(Comparator.comparing(GroupStorage::parseSnapshotEnd))
-                .orElse(null);
-        LogEnd end = snapshot == null
-                ? new LogEnd(0, -1, ReplicatedState.parseState(origin.getState()), false)
-                : new LogEnd(
-                        parseSnapshotEnd(snapshot).getTerm(),
-                        parseSnapshotEnd(snapshot).getIndex(),
-                        ReplicatedState.parseSnapshot(
-                                StateFiles.readMessage(snapshot, ControllerState.parser()),
-                                parseSnapshotEnd(snapshot).getIndex()),
-                        false);
+        return replayLog(findSnapshot(), new ArrayList<>());
+    }
+
+    /**
+     * Adds to {@code obsoleteSegments} the segments that end before {@code snapshot}, and those of a history that differs
+     * from it. Neither kind is replayed.
+     */
+    private LogEnd replayLog(@Nullable Path snapshot, List<Path> obsoleteSegments) throws IOException {
+        TermIndex snapshotEnd = snapshot == null ? TermIndex.valueOf(0, -1) : parseSnapshotEnd(snapshot);
+        ReplicatedState state = snapshot == null
+                ? ReplicatedState.parseState(origin.getState())
+                : ReplicatedState.parseSnapshot(
+                        StateFiles.readMessage(snapshot, ControllerState.parser()), snapshotEnd.getIndex());
+        LogEnd end = new LogEnd(snapshotEnd.getTerm(), snapshotEnd.getIndex(), state, false);
+        boolean diverged = false;
         for (LogSegmentPath segment : listSegments()) {
             List<LogEntryProto> entries = new ArrayList<>();
             boolean complete = readSegment(segment, entries);
+            if (!entries.isEmpty()) {
+                LogEntryProto first = entries.getFirst();
+                // All entries of a segment have the same term.
+                diverged = first.getIndex() <= snapshotEnd.getIndex()
+                        ? entries.getLast().getIndex() >= snapshotEnd.getIndex() && first.getTerm() != end.term()
+                        : diverged && (first.getIndex() != end.index() + 1 || first.getTerm() < end.term());
+                if (diverged || entries.getLast().getIndex() < snapshotEnd.getIndex()) {
+                    obsoleteSegments.add(segment.getPath());
+                    continue;
+                }
+            }
             for (LogEntryProto entry : entries) {
                 end = appendEntry(end, entry);
             }
             end = new LogEnd(end.term(), end.index(), end.state(), end.torn() || !complete);
         }
         return end;
+    }
+
+    /** Returns the newest snapshot; null if there is none. */
+    private @Nullable Path findSnapshot() throws IOException {
+        List<Path> files = new ArrayList<>(listFiles(getSnapshotDirectory()));
+        for (Path replaced : listReplacedSnapshotDirectories()) {
+            files.addAll(listFiles(replaced));
+        }
+        return files.stream()
+                .filter(path -> SimpleStateMachineStorage.SNAPSHOT_REGEX
+                        .matcher(path.getFileName().toString())
+                        .matches())
+                .max(Comparator.comparing(GroupStorage::parseSnapshotEnd))
+                .orElse(null);
+    }
+
+    /** Ratis renames {@code sm} to {@code sm.tmpDATE} before it moves a received snapshot there. */
+    private List<Path> listReplacedSnapshotDirectories() throws IOException {
+        return listFiles(getGroupDirectory()).stream()
+                .filter(path -> path.getFileName().toString().startsWith("sm.tmp"))
+                .toList();
     }
 
     private List<LogSegmentPath> listSegments() throws IOException {

@@ -43,7 +43,10 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class MemberSupervisor implements AutoCloseable {
-    /** If Ratis rejects a log this often although the disk passes its check each time, the log is damaged. */
+    /**
+     * If Ratis fails this often to open a log or to continue it, although the disk passes its check each time and the member
+     * never catches up in between, the log is damaged.
+     */
     private static final int MAX_FAILED_STARTS = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
@@ -139,7 +142,7 @@ public final class MemberSupervisor implements AutoCloseable {
 
     private void runStep() throws IOException {
         if (state instanceof Running running) {
-            checkServer(running.member());
+            checkServer(running);
         } else {
             checkDisk();
         }
@@ -180,7 +183,8 @@ public final class MemberSupervisor implements AutoCloseable {
     }
 
     /** Stops a Raft server that has handed over or failed. */
-    private void checkServer(RaftMember member) throws IOException {
+    private void checkServer(Running running) throws IOException {
+        RaftMember member = running.member();
         if (member.getState().message().hasSuccessor()) {
             // Gives the reply to the change of members time to leave.
             LockSupport.parkNanos(RAFT.runningPeriod().toNanos());
@@ -193,11 +197,17 @@ public final class MemberSupervisor implements AutoCloseable {
                     member.createStatus().getTermVerified());
         } else if (!member.getFailure().isEmpty()) {
             storage.recordFailure(member.getFailure());
+            if (!member.hasIoFailure()) {
+                failedStartCount++;
+            }
             Map<String, MemberStatus> others = directory.pollStatuses(member.getGroup());
             stopServer();
             state = new Stopped(new StartPlanner.FailedWrite(
                     new FailureStop(member.createStatus().build(), member.getFlushedIndex(), others)));
         } else {
+            if (running.catchUp().isCaughtUp()) {
+                failedStartCount = 0;
+            }
             member.leaveAbandonedTerm();
             if (member.getLeaderId().isEmpty()) {
                 member.sampleLogEnd();
@@ -277,7 +287,6 @@ public final class MemberSupervisor implements AutoCloseable {
             RaftMember member =
                     new RaftMember(identity.getId(), requireStorage(), network, monitor, plan.historyVerified());
             next = new Running(member, new CatchUpMonitor(member, plan.barrierIndex()));
-            failedStartCount = 0;
             recoveryCause = "";
             LOG.info(
                     "started the Raft server at log index {}, {}",

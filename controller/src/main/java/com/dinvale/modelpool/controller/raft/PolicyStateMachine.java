@@ -5,10 +5,12 @@ import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -20,6 +22,7 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,9 @@ final class PolicyStateMachine extends BaseStateMachine {
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private Path snapshotDirectory = Path.of("");
+    /** Holds the snapshots that are being received, and those whose transfer was abandoned. */
+    private Path transferDirectory = Path.of("");
+
     private volatile ReplicatedState state;
     private volatile @Nullable Throwable logFailure;
     private volatile boolean reloading;
@@ -71,6 +77,7 @@ final class PolicyStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
         snapshotDirectory = raftStorage.getStorageDir().getStateMachineDir().toPath();
+        transferDirectory = raftStorage.getStorageDir().getTmpDir().toPath();
         deleteMd5Files();
         storage.init(raftStorage);
         reinitialize();
@@ -83,11 +90,10 @@ final class PolicyStateMachine extends BaseStateMachine {
                 .startAndTransition(
                         () -> {
                             deleteMd5Files();
+                            FileUtils.deleteFully(transferDirectory);
                             SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
                             if (snapshot != null) {
                                 Path file = snapshot.getFile().getPath();
-                                StateFiles.syncPath(file);
-                                StateFiles.syncPath(snapshotDirectory);
                                 StateFiles.syncPath(snapshotDirectory.resolve(".."));
                                 state = ReplicatedState.parseSnapshot(
                                         StateFiles.readMessage(file, ControllerState.parser()), snapshot.getIndex());
@@ -138,9 +144,18 @@ final class PolicyStateMachine extends BaseStateMachine {
         return logFailure;
     }
 
+    /** Ratis calls this before it replaces the snapshots with a received one, which it has not synced. */
     @Override
     public void pause() {
         reloading = true;
+        try (Stream<Path> paths = Files.walk(transferDirectory)) {
+            for (Path path : paths.toList()) {
+                StateFiles.syncPath(path);
+            }
+        } catch (IOException e) {
+            notifyLogFailed(e, null);
+            throw new UncheckedIOException(e);
+        }
         if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
             getLifeCycle().transition(LifeCycle.State.PAUSED);
         }

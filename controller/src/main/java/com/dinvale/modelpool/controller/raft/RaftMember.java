@@ -76,7 +76,7 @@ public final class RaftMember implements AutoCloseable {
     RaftMember(String id, GroupStorage storage, PeerNetwork network, DiskMonitor monitor, boolean historyVerified)
             throws IOException {
         this.historyVerified = historyVerified;
-        storage.prepareRaftDirectory();
+        boolean torn = storage.prepareRaftDirectory().torn();
         this.monitor = monitor;
         this.id = id;
         this.network = network;
@@ -96,7 +96,7 @@ public final class RaftMember implements AutoCloseable {
                                 .toList()))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setStateMachine(stateMachine)
-                .setProperties(createProperties(storage))
+                .setProperties(createProperties(storage, torn))
                 .setParameters(parameters)
                 .build();
         try {
@@ -126,7 +126,7 @@ public final class RaftMember implements AutoCloseable {
         }
     }
 
-    private static RaftProperties createProperties(GroupStorage storage) throws IOException {
+    private static RaftProperties createProperties(GroupStorage storage, boolean torn) {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new LinkRpcType());
         RaftServerConfigKeys.setStorageDir(
@@ -153,7 +153,7 @@ public final class RaftMember implements AutoCloseable {
         // Entries that record the commit index would double the fsyncs.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
         // This drops a torn write. It would also take a transient I/O error for one, and truncate the log there.
-        if (storage.readLogEnd().torn()) {
+        if (torn) {
             RaftServerConfigKeys.Log.setCorruptionPolicy(
                     properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
         }
@@ -220,6 +220,11 @@ public final class RaftMember implements AutoCloseable {
             return "cannot write the Raft log: " + cause;
         }
         return division.getInfo().isAlive() ? "" : "the Raft server has stopped";
+    }
+
+    /** Returns whether the failure is an I/O error, which is no evidence of a wrong log. */
+    boolean hasIoFailure() {
+        return stateMachine.findLogFailure() instanceof IOException;
     }
 
     /** Returns whether this member has applied an entry of its current term. */

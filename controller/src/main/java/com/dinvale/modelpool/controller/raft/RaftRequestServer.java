@@ -7,15 +7,22 @@ import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
@@ -58,6 +65,14 @@ final class RaftRequestServer {
     }
 
     private MessageLite callServer(PeerRequest.Kind kind, ByteBuffer body) throws IOException {
+        Throwable failure = stateMachine.findLogFailure();
+        if (failure != null) {
+            throw new OperationFailedException(kind + " is refused, because the Raft log has failed: " + failure);
+        }
+        // Ratis would never load a second snapshot, and would compare a candidate's log with the previous snapshot.
+        if (kind != PeerRequest.Kind.APPEND_ENTRIES && stateMachine.isReloading()) {
+            throw new OperationFailedException(kind + " is refused, because a snapshot is still being loaded");
+        }
         return switch (kind) {
             case REQUEST_VOTE -> server.requestVote(RequestVoteRequestProto.parseFrom(body));
             case APPEND_ENTRIES -> appendEntries(AppendEntriesRequestProto.parseFrom(body));
@@ -68,12 +83,33 @@ final class RaftRequestServer {
     }
 
     private MessageLite appendEntries(AppendEntriesRequestProto request) throws IOException {
-        AppendEntriesReplyProto reply = server.appendEntries(request);
+        // Unlike the server, the division throws for a request that it rejects, and fails the future if its log fails.
+        AppendEntriesReplyProto reply =
+                awaitAppend(((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request));
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
             awaitFlush(reply.getMatchIndex());
             checkTerm(request.getLeaderTerm());
         }
         return reply;
+    }
+
+    /** After one failed append, Ratis fails every later one. If its writer closes the server, the append never ends. */
+    private AppendEntriesReplyProto awaitAppend(CompletableFuture<AppendEntriesReplyProto> append) throws IOException {
+        while (true) {
+            try {
+                return append.get(RAFT.runningPeriod().toNanos(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException e) {
+                if (!division.getInfo().isAlive()) {
+                    throw new IOException("the Raft server has stopped during the append", e);
+                }
+            } catch (ExecutionException e) {
+                stateMachine.notifyLogFailed(Objects.requireNonNullElse(e.getCause(), e), null);
+                throw new IOException(e.getMessage(), e);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new OperationFailedException("interrupted during an append", e);
+            }
+        }
     }
 
     /** Ratis can report an entry as written before its flush: at index 0, and after a truncation (RATIS-2906). */
@@ -99,13 +135,22 @@ final class RaftRequestServer {
         }
     }
 
-    /** Ratis would never load a snapshot that it installs during the load of another. The leader repeats a refused one. */
+    /**
+     * Ratis keeps a log that extends beyond the snapshot even if their histories differ, and its writer then expects the
+     * wrong index. {@link GroupStorage#prepareRaftDirectory} repairs both at the restart.
+     */
     private MessageLite installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        if (stateMachine.isReloading()) {
-            throw new OperationFailedException("the previous snapshot is still being loaded");
-        }
         try {
-            return server.installSnapshot(request);
+            InstallSnapshotReplyProto reply = server.installSnapshot(request);
+            long snapshotIndex = request.getSnapshotChunk().getTermIndex().getIndex();
+            if (reply.getResult() == InstallSnapshotResult.SUCCESS
+                    && request.getSnapshotChunk().getDone()
+                    && division.getRaftLog().getNextIndex() > snapshotIndex + 1) {
+                stateMachine.notifyLogFailed(
+                        new IllegalStateException("the log extends beyond the received snapshot " + snapshotIndex),
+                        null);
+            }
+            return reply;
         } catch (IOException | RuntimeException e) {
             if (stateMachine.isReloading()) {
                 // The state machine is paused, and only a restart is certain to resume it.
