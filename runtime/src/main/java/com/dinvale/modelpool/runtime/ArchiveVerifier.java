@@ -43,7 +43,7 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
     private int retainedPinCount;
     private volatile long evictionCount;
 
-    /** The sum of {@link #hashLink} over all links, because their paths might not fit the heap. */
+    /** The sum of {@link #hashEntry} over all links, because their paths might not fit the heap. */
     private long linkHashSum;
 
     /** The first change. */
@@ -63,11 +63,11 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
 
     /** A link needs no pin: it cannot be written, its replacement is an event, and an open reports its target. */
     void addLink(Path link, Path target) {
-        linkHashSum += hashLink(link, target);
+        linkHashSum += hashEntry(link, target.toString());
     }
 
-    private static long hashLink(Path link, Path target) {
-        return ByteBuffer.wrap(Digests.createSha256().digest((link + "\0" + target).getBytes(UTF_8)))
+    static long hashEntry(Path path, String content) {
+        return ByteBuffer.wrap(Digests.createSha256().digest((path + "\0" + content).getBytes(UTF_8)))
                 .getLong();
     }
 
@@ -80,7 +80,7 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
             for (Iterator<Path> iterator = paths.iterator(); iterator.hasNext(); ) {
                 Path path = iterator.next();
                 if (Files.isSymbolicLink(path)) {
-                    hashSum += hashLink(path, Files.readSymbolicLink(path));
+                    hashSum += hashEntry(path, Files.readSymbolicLink(path).toString());
                 } else {
                     fileCount++;
                 }

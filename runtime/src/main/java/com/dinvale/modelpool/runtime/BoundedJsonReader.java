@@ -28,6 +28,14 @@ final class BoundedJsonReader extends JsonReader {
         this.source = source;
     }
 
+    /** Returns the message of an error of Gson, without its advice to programmers. */
+    static String describeError(Exception error) {
+        return String.valueOf(error.getMessage())
+                .split("\n", -1)[0]
+                .replaceFirst("^\\w+(\\.\\w+)+: ", "")
+                .replaceFirst("Use JsonReader\\S+ to accept malformed JSON", "Malformed JSON");
+    }
+
     /** Restarts the count of bytes, so callers must call it before each element of a long array. */
     @Override
     public JsonToken peek() throws IOException {

@@ -1,6 +1,9 @@
 package com.dinvale.modelpool.runtime;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.format.ByteSource;
+import com.dinvale.modelpool.api.format.FileType;
+import com.dinvale.modelpool.api.format.FormatDetector;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -31,7 +34,8 @@ public enum ModelRuntime {
     /** Returns the files of an artifact that is an archive, or null if the runtime loads the artifact itself. */
     @Nullable
     UnpackedArchive unpackArchive(LoadRequest request) throws IOException {
-        if (this == SYNTHETIC || !UnpackedArchive.isArchive(request.artifact())) {
+        if (this == SYNTHETIC
+                || !FileType.detectType(ByteSource.ofFile(request.artifact())).isArchive()) {
             return null;
         }
         Path directory = request.directory().resolve("files");
@@ -40,14 +44,27 @@ public enum ModelRuntime {
     }
 
     Model loadModel(LoadRequest request, @Nullable UnpackedArchive archive) throws IOException {
+        try {
+            return createModel(request, archive);
+        } catch (InvalidInputException e) {
+            // What the file is says more than a parser's error. Detection comes second, because it knows only the usual
+            // forms.
+            String problem = archive == null
+                    ? FormatDetector.inspectPath(request.artifact()).findProblem(name().toLowerCase(Locale.ROOT))
+                    : null;
+            throw problem == null || (this == SYNTHETIC && problem.startsWith(FileType.JSON.getDescription()))
+                    ? e
+                    : new InvalidInputException("the artifact is " + problem, e);
+        }
+    }
+
+    private Model createModel(LoadRequest request, @Nullable UnpackedArchive archive) throws IOException {
         return switch (this) {
             case SYNTHETIC -> new SyntheticModel(request.artifact(), request.memoryBytes());
-            case ONNX ->
-                new OnnxModel(archive == null ? request.artifact() : archive.findFile("model.onnx", "*.onnx"), request);
+            case ONNX -> new OnnxModel(archive == null ? request.artifact() : archive.findModelFile("onnx"), request);
             case PROCESS -> {
                 if (archive == null) {
-                    throw new InvalidInputException("an artifact of the runtime process must be a ZIP archive with a "
-                            + ProgramManifest.FILE_NAME);
+                    throw new InvalidInputException("the artifact is not an archive");
                 }
                 yield new ProgramModel(archive, request);
             }

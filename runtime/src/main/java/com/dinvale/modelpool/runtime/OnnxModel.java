@@ -42,9 +42,12 @@ final class OnnxModel implements Model {
             signature = readSignature();
         } catch (InvalidInputException | OperationFailedException e) {
             String advice = String.valueOf(e.getMessage()).contains("External data")
-                    ? "; push a ZIP archive of the model and its external weights"
+                    ? "; push an archive of the model and its external weights, or deploy their directory"
                     : "";
-            throw new InvalidInputException("ONNX Runtime cannot load the artifact: " + e.getMessage() + advice, e);
+            String cause = String.valueOf(e.getMessage())
+                    .replace("Load model from " + artifact + " failed:", "")
+                    .replace("Protobuf parsing failed.", "it is not a valid ONNX file, and may be truncated");
+            throw new InvalidInputException("ONNX Runtime cannot load the artifact: " + cause + advice, e);
         }
         allOutputNames = signature.listOutputNames();
         memoryMonitor.recordSession();

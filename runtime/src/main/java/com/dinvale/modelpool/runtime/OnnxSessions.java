@@ -1,6 +1,8 @@
 package com.dinvale.modelpool.runtime;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.format.ByteSource;
+import com.dinvale.modelpool.api.format.FileType;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
@@ -24,6 +26,13 @@ final class OnnxSessions {
     OnnxSessions(Path artifact, LoadRequest request, Arena arena) throws IOException {
         int threadCount = Math.min(request.threadCount(), request.slotCount());
         long options = createOptions(threadCount, arena);
+        if (FileType.detectType(ByteSource.ofFile(artifact)) == FileType.ORT) {
+            // ONNX Runtime would go by the file's extension.
+            OrtFunction.ADD_SESSION_CONFIG_ENTRY.call(
+                    options,
+                    arena.allocateFrom("session.load_model_format").address(),
+                    arena.allocateFrom("ORT").address());
+        }
         if (threadCount == 1) {
             sessions.add(createSession(artifact, options, arena));
         } else {

@@ -45,7 +45,7 @@ final class ProgramModel implements Model {
     /** Returns once the program is ready. The worker bounds that time. */
     ProgramModel(UnpackedArchive archive, LoadRequest request) throws IOException {
         long startNanos = System.nanoTime();
-        Path manifestFile = archive.findFile(ProgramManifest.FILE_NAME);
+        Path manifestFile = archive.findModelFile("process");
         ProgramManifest manifest = ProgramManifest.readManifest(manifestFile);
         // A socket's path is limited to 107 bytes, which a data directory may exceed. Landlock lets the program
         // follow the links of this thread only.

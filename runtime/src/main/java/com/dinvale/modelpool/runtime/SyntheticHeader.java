@@ -34,11 +34,8 @@ record SyntheticHeader(long computeNanos, long loadNanos, boolean burn) {
                 }
             }
         } catch (IOException e) {
-            // Further lines of the message refer to Gson's own documentation.
             throw new InvalidInputException(
-                    "the first line of a synthetic artifact is not JSON: "
-                            + String.valueOf(e.getMessage()).split("\n", -1)[0],
-                    e);
+                    "the first line of a synthetic artifact is not JSON: " + BoundedJsonReader.describeError(e), e);
         }
         if (computeNanos < 0) {
             throw new InvalidInputException("the synthetic artifact's header has no compute_ms");

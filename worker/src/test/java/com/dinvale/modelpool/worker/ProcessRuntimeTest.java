@@ -283,7 +283,7 @@ class ProcessRuntimeTest extends ProgramFixture {
                 "/escaped|x|lies outside its directory",
                 "./file|x|collides with another",
                 "file/child|x|collides with another",
-                "other|x|has 0 files called modelpool.json",
+                "other|x|other); expected a ZIP or tar.gz archive with a modelpool.json",
                 "modelpool.json|[]|is malformed",
                 "modelpool.json|{\"protocol_version\": 2}|has protocol_version 2; expected 1",
                 "modelpool.json|{\"protocol_version\": 1, \"cmd\": []}|unknown key 'cmd'",
