@@ -28,7 +28,9 @@ AVAILABLE_PHASES = ("maintenance", "outage", "disks", "gateways", "restore", "re
 OUTCOMES = {
     **dict.fromkeys(("QUOTA_EXCEEDED", "NO_CAPACITY", "MODEL_LOADING"), ("overload", 429)),
     **dict.fromkeys(("POLICY_STALE", "DRAINING"), ("overload", 503)),
-    **dict.fromkeys(("DEADLINE", "WORKER_LOST", "MODEL_FAILED", "DIGEST_REVOKED"), ("fallback", 504)),
+    **dict.fromkeys(
+        ("DEADLINE", "WORKER_LOST", "MODEL_FAILED", "DIGEST_REVOKED", "DEPENDENCY_FAILED"), ("fallback", 504)
+    ),
 }
 
 

@@ -11,6 +11,7 @@ public enum Reason {
     WORKER_LOST(Outcome.FALLBACK, 4, 504),
     MODEL_FAILED(Outcome.FALLBACK, 4, 504),
     DIGEST_REVOKED(Outcome.FALLBACK, 4, 504),
+    DEPENDENCY_FAILED(Outcome.FALLBACK, 4, 504),
     UNKNOWN_MODEL(Outcome.INVALID, 5, 404),
     BAD_REQUEST(Outcome.INVALID, 3, 400),
     TOO_LARGE(Outcome.INVALID, 11, 413),

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 public enum ModelRuntime {
     SYNTHETIC,
     ONNX,
-    PROCESS;
+    PROCESS,
+    PYTHON;
 
     public static ModelRuntime parseName(String name) {
         try {
@@ -22,6 +23,11 @@ public enum ModelRuntime {
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException("runtime '" + name + "' is not one of " + Arrays.toString(values()), e);
         }
+    }
+
+    /** Returns whether other processes compute its requests. */
+    public boolean hasProgram() {
+        return this == PROCESS || this == PYTHON;
     }
 
     /** Does what needs no artifact. The memory that it takes does not count against the model's. */
@@ -40,7 +46,7 @@ public enum ModelRuntime {
         }
         Path directory = request.directory().resolve("files");
         return new UnpackedArchive(
-                request.artifact(), directory, request.memoryBytes(), request.lockableBytes(), this == PROCESS);
+                request.artifact(), directory, request.memoryBytes(), request.lockableBytes(), hasProgram());
     }
 
     Model loadModel(LoadRequest request, @Nullable UnpackedArchive archive) throws IOException {
@@ -68,6 +74,7 @@ public enum ModelRuntime {
                 }
                 yield new ProgramModel(archive, request);
             }
+            case PYTHON -> throw new InvalidInputException("this worker cannot run the runtime python");
         };
     }
 }

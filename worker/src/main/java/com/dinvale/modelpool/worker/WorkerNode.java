@@ -139,6 +139,7 @@ public final class WorkerNode implements RunningNode {
                                 : 0)
                 .setDistinguishesVersions(true)
                 .setAllowsProcessRuntime(settings.allowsProcessRuntime())
+                .setAllowsPythonRuntime(settings.allowsProcessRuntime())
                 .setMaxModels(settings.maxModels())
                 .build();
         LeaderSession session = new LeaderSession();

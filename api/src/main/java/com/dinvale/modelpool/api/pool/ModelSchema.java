@@ -42,12 +42,14 @@ public final class ModelSchema {
             new AddedKey("worker_selector", 2, model -> model.getWorkerSelectorCount() > 0),
             new AddedKey("batching", 2, model -> model.getMaxBatchSize() > 0),
             new AddedKey("threads", 2, model -> model.getThreads() > 0),
-            new AddedKey("isolation", 2, model -> model.getIsolation() != Isolation.ISOLATION_DEFAULT));
+            new AddedKey("isolation", 2, model -> model.getIsolation() != Isolation.ISOLATION_DEFAULT),
+            new AddedKey("runtime", 2, model -> model.getRuntime().equals("python")));
 
     private static final List<String> KEYS = List.of(
             "name",
             "priority",
             "runtime",
+            "environment",
             "approved_digests",
             "active_digest",
             "canary",
@@ -91,7 +93,7 @@ public final class ModelSchema {
                 .setName(fields.getText("name", NAME, NAME_RULE))
                 .setRuntime(
                         fields.hasKey("runtime")
-                                ? fields.getChoice("runtime", List.of("synthetic", "onnx", "process"))
+                                ? fields.getChoice("runtime", List.of("synthetic", "onnx", "process", "python"))
                                 : "synthetic");
         if (fields.hasKey("priority")) {
             model.setPriority(Priority.valueOf(fields.getChoice("priority", List.of("critical", "standard", "bulk"))
@@ -107,6 +109,9 @@ public final class ModelSchema {
                     "fallback", FALLBACK, "1 to 256 printable ASCII characters without surrounding spaces"));
         }
         parseDigests(fields, model);
+        if (fields.hasKey("environment")) {
+            Environments.parseEnvironments(fields, model);
+        }
         if (fields.hasKey("canary") && model.getApprovedCount() > 0) {
             parseCanary(fields.getMapping("canary", List.of("digest", "percent")), model);
         }
@@ -251,6 +256,9 @@ public final class ModelSchema {
         if (!model.getActiveDigest().isEmpty()) {
             entry.put("active_digest", model.getActiveDigest());
         }
+        if (!Environments.listDigests(model).isEmpty()) {
+            entry.put("environment", Environments.formatEnvironments(model));
+        }
         if (!model.getCanaryDigest().isEmpty()) {
             Map<String, Object> canary = new LinkedHashMap<>();
             canary.put("digest", model.getCanaryDigest());
@@ -308,6 +316,11 @@ public final class ModelSchema {
 
     public static List<String> listDigests(ModelPolicy model) {
         return model.getApprovedList().stream().map(ApprovedArtifact::getDigest).toList();
+    }
+
+    /** Returns whether the artifacts of {@code runtime} are programs, which only some workers allow. */
+    public static boolean runsProgram(String runtime) {
+        return runtime.equals("process") || runtime.equals("python");
     }
 
     /** Returns a number that prints without a fraction if it has none. */

@@ -38,10 +38,12 @@ public final class RevokeCommand extends EditCommand {
 
     private ModelPolicy removeApproval(AdminClient client, ModelPolicy model) {
         List<ApprovedArtifact> remaining = model.getApprovedList().stream()
-                .filter(artifact -> !artifact.getDigest().equals(digest))
+                .filter(artifact -> !artifact.getDigest().equals(digest)
+                        && !artifact.getEnvironment().getDigest().equals(digest))
                 .toList();
         ModelPolicy.Builder edited = model.toBuilder().clearApproved().addAllApproved(remaining);
-        if (model.getActiveDigest().equals(digest)) {
+        if (remaining.size() < model.getApprovedCount()
+                && !ModelSchema.listDigests(edited.build()).contains(model.getActiveDigest())) {
             JsonNode takeover =
                     RolloutCommand.fetchRollout(client, model.getName()).path("takeover_version");
             if (ModelSchema.listDigests(edited.build())

@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.A
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.controller.raft.Futures;
+import com.dinvale.modelpool.core.policy.EnvironmentApprovals;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ public final class ArtifactLookup {
         /** Returns the artifacts that {@code change} may approve: those that {@code current} or this lookup protects. */
         Map<String, ApprovedArtifact> collectArtifacts(PoolChange change, PolicySnapshot current, long nowNanos) {
             Map<String, ApprovedArtifact> artifacts = new HashMap<>();
-            List<String> newDigests = new ArrayList<>();
+            List<String> newDigests = new ArrayList<>(EnvironmentApprovals.listNewDigests(change.models(), current));
             for (String digest : change.listDigests()) {
                 ApprovedArtifact approved = current.findArtifact(digest);
                 if (approved == null) {

@@ -18,6 +18,7 @@ import com.dinvale.modelpool.api.proto.UnacknowledgedChange;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeScope;
+import com.dinvale.modelpool.core.policy.EnvironmentApprovals;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.core.policy.ReserveCheck;
@@ -35,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the pool and single models. {@link LeaderEndpoint} has confirmed the leadership before a route runs. */
@@ -328,10 +330,12 @@ public final class PoolRoutes {
     private CompletableFuture<UnconfirmedChanges.Change> lookUpAndCommit(
             Submission submission, PoolChange change, Set<String> requiredDigests) {
         PolicySnapshot current = writer.getState().policy();
-        List<String> digests = change.models().stream()
-                .flatMap(model -> ModelSchema.listDigests(model).stream()
-                        .filter(digest -> requiredDigests.contains(digest)
-                                || current.findApproval(model.getName(), digest) == null))
+        List<String> digests = Stream.concat(
+                        change.models().stream()
+                                .flatMap(model -> ModelSchema.listDigests(model).stream()
+                                        .filter(digest -> requiredDigests.contains(digest)
+                                                || current.findApproval(model.getName(), digest) == null)),
+                        EnvironmentApprovals.listNewDigests(change.models(), current).stream())
                 .distinct()
                 .toList();
         long startNanos = clock.getAsLong();

@@ -71,6 +71,7 @@ public record PoolChange(
         if (!reapprove) {
             checkRevocations(current, revocations);
             RecentRevocations.checkModels(current, models);
+            models.forEach(model -> EnvironmentApprovals.checkUnchanged(model, current));
         }
     }
 
@@ -127,9 +128,16 @@ public record PoolChange(
     /** Returns the artifacts that {@code policy} approves, by digest. */
     public static Map<String, ApprovedArtifact> indexArtifacts(Policy policy) {
         Map<String, ApprovedArtifact> artifacts = new HashMap<>();
-        policy.getModelsList()
-                .forEach(model ->
-                        model.getApprovedList().forEach(artifact -> artifacts.put(artifact.getDigest(), artifact)));
+        for (ModelPolicy model : policy.getModelsList()) {
+            for (ApprovedArtifact artifact : model.getApprovedList()) {
+                artifacts.put(
+                        artifact.getDigest(),
+                        artifact.toBuilder().clearEnvironment().build());
+                if (artifact.hasEnvironment()) {
+                    artifacts.put(artifact.getEnvironment().getDigest(), artifact.getEnvironment());
+                }
+            }
+        }
         return artifacts;
     }
 
@@ -159,7 +167,8 @@ public record PoolChange(
                 throw new ChangeRefusedException("models[" + model.getName() + "].approved_digests has " + digest
                         + ", which is not in the store; upload it with 'modelpool push'");
             }
-            resolved.addApproved(artifact);
+            resolved.addApproved(
+                    EnvironmentApprovals.resolveEnvironment(model, resolved.getApprovedCount(), current, artifacts));
             checkMemory(model, artifact, current);
         }
         resolved.setMemoryBytes(resolveMemory(model, artifacts.get(model.getActiveDigest())))
@@ -223,7 +232,7 @@ public record PoolChange(
     private static void checkMemory(ModelPolicy model, ApprovedArtifact artifact, PolicySnapshot current) {
         ModelPolicy before = current.findModel(model.getName());
         boolean exempt = before != null
-                && before.getApprovedList().contains(artifact)
+                && current.findApproval(model.getName(), artifact.getDigest()) != null
                 && (!ModelSchema.listDigests(model).containsAll(ModelSchema.listDigests(before))
                         || (isDeployed(before, artifact.getDigest())
                                 && before.getMemoryBytes() == model.getMemoryBytes()));

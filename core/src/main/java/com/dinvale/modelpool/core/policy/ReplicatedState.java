@@ -251,10 +251,12 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
         }
     }
 
-    /** Returns whether {@code next} is a new model, approves a new digest, or has another limit on requests. */
+    /** Returns whether {@code next} is a new model, approves a digest or an environment anew, or has another limit on requests. */
     private boolean changesValidRequests(ModelPolicy next) {
         ModelPolicy current = policy.findModel(next.getName());
-        return current == null || current.getMaxRequestBytes() != next.getMaxRequestBytes() || approvesDigest(next);
+        return current == null
+                || current.getMaxRequestBytes() != next.getMaxRequestBytes()
+                || !current.getApprovedList().containsAll(next.getApprovedList());
     }
 
     private boolean approvesDigest(ModelPolicy next) {

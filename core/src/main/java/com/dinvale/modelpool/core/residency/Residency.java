@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.CoalescingTimer;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.DesiredReplica;
@@ -182,12 +183,12 @@ final class Residency<P> {
     }
 
     void applyPolicy(PolicySnapshot policy) {
-        replicas.values().forEach(replica -> replica.applyPolicy(policy));
+        List.copyOf(replicas.values()).forEach(replica -> replica.applyPolicy(policy));
     }
 
     /** As {@link #applyPolicy}, for the replicas of one model. */
     void applyPolicyTo(String model, PolicySnapshot policy) {
-        replicasByModel.getOrDefault(model, List.of()).forEach(replica -> replica.applyPolicy(policy));
+        List.copyOf(replicasByModel.getOrDefault(model, List.of())).forEach(replica -> replica.applyPolicy(policy));
     }
 
     void applyAssignment(Assignment assignment, PolicySnapshot policy) {
@@ -330,8 +331,9 @@ final class Residency<P> {
         if (terminating) {
             return "the worker is terminating";
         }
-        if (model.getRuntime().equals("process") && !spec.getAllowsProcessRuntime()) {
-            return "the model's runtime is process, but the worker was started without --allow-process-runtime";
+        if (ModelSchema.runsProgram(model.getRuntime()) && !spec.getAllowsProcessRuntime()) {
+            return "the model's runtime is " + model.getRuntime()
+                    + ", but the worker was started without --allow-process-runtime";
         }
         if (model.getIsolation() == Isolation.ISOLATION_SHARED) {
             if (assigned.sharedCount() >= spec.getMaxSharedReplicas()) {
@@ -564,9 +566,13 @@ final class Residency<P> {
 
         void applyPolicy(PolicySnapshot policy) {
             ModelPolicy next = policy.findModel(key.model());
-            if (next == null || policy.findApproval(key.model(), key.version().getDigest()) == null) {
+            ApprovedArtifact approval = policy.findApproval(key.model(), artifact.getDigest());
+            if (next == null || approval == null) {
                 drain();
                 slots.refuseAttempts(slotReplica, Refused.Cause.NOT_APPROVED);
+            } else if (!approval.getEnvironment().equals(artifact.getEnvironment())) {
+                slots.refuseAttempts(slotReplica, Refused.Cause.NOT_APPROVED);
+                onFailed(ReplicaFailure.Kind.REJECTED, "the digest is now approved with another environment");
             } else {
                 updateModel(next.toBuilder()
                         .setRuntime(runtime)

@@ -123,6 +123,7 @@ final class Attempt<P> {
                 .setCaller(caller.keyName())
                 .setTenant(caller.tenant())
                 .setBulk(caller.bulk())
+                .setEnvironment(model.getEnvironment(replica.digest))
                 .setSentNanos(sentNanos)
                 .setWaitingCount(call.queue.countCalls())
                 .setMaxWaitNanos(Math.min(target.maxWaitNanos(), lastStartNanos - sentNanos));

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.slots;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
@@ -148,7 +149,8 @@ public final class DispatchEndpoint<P> {
     }
 
     private boolean isApproved(Dispatch dispatch) {
-        return policy.get().findApproval(dispatch.getModel(), dispatch.getDigest()) != null;
+        ApprovedArtifact approval = policy.get().findApproval(dispatch.getModel(), dispatch.getDigest());
+        return approval != null && approval.getEnvironment().getDigest().equals(dispatch.getEnvironment());
     }
 
     /** A {@code Completed} that waits for its gateway's credit. */

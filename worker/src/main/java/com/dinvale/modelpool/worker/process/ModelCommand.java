@@ -161,7 +161,7 @@ public final class ModelCommand {
             builder.environment().put("MALLOC_MMAP_THRESHOLD_", Long.toString(MMAP_THRESHOLD_BYTES));
             builder.environment().put("MALLOC_TRIM_THRESHOLD_", Long.toString(2 * MMAP_THRESHOLD_BYTES));
         }
-        if (runtime == ModelRuntime.PROCESS) {
+        if (runtime.hasProgram()) {
             builder.environment().put("PATH", System.getenv().getOrDefault("PATH", "/usr/bin:/bin"));
         }
         return builder;
@@ -174,7 +174,7 @@ public final class ModelCommand {
      * themselves with the next.
      */
     private static List<String> listWrappers(ModelRuntime runtime) {
-        String deathSignal = runtime == ModelRuntime.PROCESS ? "CONT" : "KILL";
+        String deathSignal = runtime.hasProgram() ? "CONT" : "KILL";
         return List.of("setpriv", "--pdeathsig", deathSignal, "/usr/bin/env", "--ignore-signal=TERM,INT,HUP");
     }
 

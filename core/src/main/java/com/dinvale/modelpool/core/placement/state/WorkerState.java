@@ -163,7 +163,11 @@ public final class WorkerState {
 
     /** Returns whether the worker's operator allows the runtime of {@code version}. */
     public boolean allowsRuntime(ReplicaVersion version) {
-        return spec.getAllowsProcessRuntime() || !version.getRuntime().equals("process");
+        return switch (version.getRuntime()) {
+            case "process" -> spec.getAllowsProcessRuntime();
+            case "python" -> spec.getAllowsPythonRuntime();
+            default -> true;
+        };
     }
 
     /** Returns whether the worker has the labels that the {@code worker_selector} of {@code model} requires. */

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.routing.state;
 
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.Priority;
@@ -98,6 +99,17 @@ public final class ModelContext {
 
     public boolean isApproved(String digest) {
         return gateway.getPolicy().findApproval(name, digest) != null;
+    }
+
+    /** Returns the digest of the environment with which {@code digest} is approved; empty for none. */
+    public String getEnvironment(String digest) {
+        for (int index = 0; index < policy.getApprovedCount(); index++) {
+            ApprovedArtifact artifact = policy.getApproved(index);
+            if (artifact.hasEnvironment() && artifact.getDigest().equals(digest)) {
+                return artifact.getEnvironment().getDigest();
+            }
+        }
+        return "";
     }
 
     /** Returns the number of admitted requests that wait at the gateway. */
