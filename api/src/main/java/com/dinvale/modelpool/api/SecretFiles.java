@@ -55,7 +55,7 @@ public final class SecretFiles {
             }
             syncFile(directory);
         } catch (IOException e) {
-            throw new OperationFailedException("cannot write " + file + ": " + e, e);
+            throw new OperationFailedException("cannot write " + file + ": " + ErrorMessages.describeError(e), e);
         }
     }
 
@@ -85,7 +85,8 @@ public final class SecretFiles {
             }
             return token;
         } catch (IOException e) {
-            throw new InvalidInputException("cannot read token file " + file + ": " + e, e);
+            throw new InvalidInputException(
+                    "cannot read token file " + file + ": " + ErrorMessages.describeError(e), e);
         }
     }
 }

@@ -20,7 +20,8 @@ public final class TrustedAuthorities {
         try (InputStream input = Files.newInputStream(authorityFile)) {
             return createClientContext(CertificateFactory.getInstance("X.509").generateCertificates(input));
         } catch (IOException | GeneralSecurityException e) {
-            throw new InvalidInputException("cannot read certificates from " + authorityFile + ": " + e, e);
+            throw new InvalidInputException(
+                    "cannot read certificates from " + authorityFile + ": " + ErrorMessages.describeError(e), e);
         }
     }
 
@@ -37,7 +38,7 @@ public final class TrustedAuthorities {
             context.init(null, trust.getTrustManagers(), null);
             return context;
         } catch (IOException | GeneralSecurityException e) {
-            throw new OperationFailedException("cannot create a TLS context: " + e, e);
+            throw new OperationFailedException("cannot create a TLS context: " + ErrorMessages.describeError(e), e);
         }
     }
 }

@@ -321,7 +321,7 @@ class StoreNodeTest {
                     StandardCopyOption.REPLACE_EXISTING);
             security.getCredentials().reloadChangedFiles();
 
-            assertThatThrownBy(client::listArtifacts).hasMessageContaining("SSLHandshakeException");
+            assertThatThrownBy(client::listArtifacts).hasMessageContaining("the TLS handshake failed");
         } finally {
             store.drainAndStop();
         }

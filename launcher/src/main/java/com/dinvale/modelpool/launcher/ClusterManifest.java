@@ -1,7 +1,9 @@
 package com.dinvale.modelpool.launcher;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.JsonErrors;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
@@ -61,7 +63,7 @@ public record ClusterManifest(
                 return manifest;
             }
         } catch (IOException e) {
-            throw new InvalidInputException("cannot read " + file + ": " + e, e);
+            throw new InvalidInputException("cannot read " + file + ": " + ErrorMessages.describeError(e), e);
         }
         if (!Collections.disjoint(
                 manifest.listHttpAddresses(), parseFile(original).listHttpAddresses())) {
@@ -83,7 +85,7 @@ public record ClusterManifest(
             }
             return MAPPER.readValue(file, ClusterManifest.class);
         } catch (JacksonException e) {
-            throw new InvalidInputException("cannot read " + file + ": " + e.getOriginalMessage(), e);
+            throw new InvalidInputException("cannot read " + file + ": " + JsonErrors.describeError(e), e);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.launcher;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,7 +75,9 @@ public final class CompetingProcesses implements AutoCloseable {
                         .split(" ", -1)[0]);
             } catch (IOException e) {
                 throw new OperationFailedException(
-                        "cannot read the CPU time of competing process " + process.pid() + ": " + e, e);
+                        "cannot read the CPU time of competing process " + process.pid() + ": "
+                                + ErrorMessages.describeError(e),
+                        e);
             }
         }
         return nanos;

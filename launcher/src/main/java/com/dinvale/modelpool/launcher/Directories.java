@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.launcher;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,7 +16,8 @@ public final class Directories {
         try {
             return Files.createDirectories(directory);
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot create directory " + directory + ": " + e, e);
+            throw new UncheckedIOException(
+                    "cannot create directory " + directory + ": " + ErrorMessages.describeError(e), e);
         }
     }
 
@@ -29,7 +31,8 @@ public final class Directories {
                 Files.deleteIfExists(path);
             }
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot delete directory " + directory + ": " + e, e);
+            throw new UncheckedIOException(
+                    "cannot delete directory " + directory + ": " + ErrorMessages.describeError(e), e);
         }
     }
 }

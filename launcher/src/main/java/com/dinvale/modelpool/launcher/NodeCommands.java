@@ -2,6 +2,7 @@ package com.dinvale.modelpool.launcher;
 
 import static java.util.stream.Collectors.joining;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.transport.CertificateAuthority;
@@ -74,7 +75,8 @@ public final class NodeCommands {
             // Does nothing if the two are the same file.
             Files.copy(authority.getCertificateFile(), getTlsDirectory().resolve(TlsCredentials.AUTHORITY_FILE));
         } catch (IOException e) {
-            throw new OperationFailedException("cannot copy " + authority.getCertificateFile() + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot copy " + authority.getCertificateFile() + ": " + ErrorMessages.describeError(e), e);
         }
     }
 

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.launcher;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -48,7 +49,8 @@ final class ProcessSpawner implements AutoCloseable {
             requests.flush();
             return Long.parseLong(String.valueOf(replies.readLine()));
         } catch (IOException | NumberFormatException e) {
-            throw new OperationFailedException("cannot start the process that logs to " + logFile + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot start the process that logs to " + logFile + ": " + ErrorMessages.describeError(e), e);
         }
     }
 
@@ -58,7 +60,8 @@ final class ProcessSpawner implements AutoCloseable {
         try {
             requests.close();
         } catch (IOException e) {
-            throw new OperationFailedException("cannot close the process spawner: " + e, e);
+            throw new OperationFailedException(
+                    "cannot close the process spawner: " + ErrorMessages.describeError(e), e);
         }
     }
 }

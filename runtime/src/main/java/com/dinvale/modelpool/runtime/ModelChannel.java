@@ -2,6 +2,7 @@ package com.dinvale.modelpool.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
@@ -166,7 +167,7 @@ final class ModelChannel implements AutoCloseable {
             case UnpackedArchive.FilesEvictedException _ -> startFrame(index, ModelProtocol.FILES_EVICTED, 0);
             case OutOfMemoryError _ -> startFrame(index, ModelProtocol.OUT_OF_MEMORY, 0);
             case OperationFailedException _ -> setReply(index, ModelProtocol.FAILED, message);
-            default -> setReply(index, ModelProtocol.FAILED, encodeText(error.toString()));
+            default -> setReply(index, ModelProtocol.FAILED, encodeText(ErrorMessages.describeError(error)));
         }
     }
 

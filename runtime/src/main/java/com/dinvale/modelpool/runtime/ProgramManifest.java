@@ -58,10 +58,7 @@ record ProgramManifest(List<String> command, String modelName, Map<String, Strin
             }
         } catch (IOException | IllegalStateException | NumberFormatException e) {
             // Further lines of the message refer to Gson's own documentation.
-            throw new InvalidInputException(
-                    FILE_NAME + " is malformed: "
-                            + e.toString().lines().findFirst().orElse(""),
-                    e);
+            throw new InvalidInputException(FILE_NAME + " is malformed: " + BoundedJsonReader.describeError(e), e);
         }
         if (version != PROTOCOL_VERSION) {
             throw new InvalidInputException(

@@ -268,9 +268,7 @@ final class ProgramModel implements Model {
             parameterRecords = ParameterRecords.encodeParameters(result.parameters());
         } catch (IOException | RuntimeException e) {
             throw new OperationFailedException(
-                    "the program's response is malformed: "
-                            + e.toString().lines().findFirst().orElse(""),
-                    e);
+                    "the program's response is malformed: " + BoundedJsonReader.describeError(e), e);
         }
         sink.writeOutputs(result.outputs(), parameterRecords);
     }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.transport;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
@@ -83,7 +84,8 @@ public final class CertificateAuthority {
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
             writeCredentials(certificate, keys.getPrivate(), keys, certificateFile, keyFile);
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
-            throw new OperationFailedException("cannot create a certificate authority in " + directory + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot create a certificate authority in " + directory + ": " + ErrorMessages.describeError(e), e);
         }
     }
 
@@ -135,7 +137,8 @@ public final class CertificateAuthority {
                     outputDirectory.resolve(TlsCredentials.CERTIFICATE_FILE),
                     outputDirectory.resolve(TlsCredentials.KEY_FILE));
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
-            throw new OperationFailedException("cannot issue a certificate to " + outputDirectory + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot issue a certificate to " + outputDirectory + ": " + ErrorMessages.describeError(e), e);
         }
     }
 

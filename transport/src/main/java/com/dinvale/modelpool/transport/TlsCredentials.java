@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.transport;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
@@ -109,7 +110,8 @@ public final class TlsCredentials {
                                         .build())
                                 .context());
             } catch (SSLException e) {
-                throw new OperationFailedException("cannot use the TLS credentials from " + directory + ": " + e, e);
+                throw new OperationFailedException(
+                        "cannot use the TLS credentials from " + directory + ": " + ErrorMessages.describeError(e), e);
             }
         }
         return jdkContext.context();

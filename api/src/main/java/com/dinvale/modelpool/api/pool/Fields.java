@@ -18,6 +18,7 @@ final class Fields {
 
     private static final int MAX_QUOTED_LENGTH = 100;
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+    private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Cf}\\p{Z}&&[^ ]]");
 
     private static final Pattern DECIMAL = Pattern.compile("\\d{1,18}(\\.\\d{1,18})?");
 
@@ -175,7 +176,10 @@ final class Fields {
 
     private static String abbreviateText(String text) {
         String prefix = text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
-        return CONTROL_CHARACTER.matcher(prefix).replaceAll("?");
+        return INVISIBLE_CHARACTER
+                .matcher(CONTROL_CHARACTER.matcher(prefix).replaceAll("?"))
+                .replaceAll(match ->
+                        String.format(Locale.ROOT, "<U+%04X>", match.group().codePointAt(0)));
     }
 
     /** Never prints a collection, which YAML aliases can make cyclic. */

@@ -2,7 +2,9 @@ package com.dinvale.modelpool.api.pool;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.JsonErrors;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.TenantPolicy;
 import java.io.ByteArrayInputStream;
@@ -31,7 +33,6 @@ import org.snakeyaml.engine.v2.common.FlowStyle;
 import org.snakeyaml.engine.v2.schema.CoreSchema;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -44,6 +45,7 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<Ten
     public static final int MAX_BYTES = 64 << 20;
     public static final int MAX_MODELS = 200_000;
 
+    private static final Pattern OTHER_SPACE = Pattern.compile("[\\t\\u00a0\\u2000-\\u200a\\u202f\\u3000]");
     private static final Pattern TAB_INDENTATION = Pattern.compile("^ *+\\t[ \\t]*+\\S", Pattern.MULTILINE);
 
     /** Reads JSON if the name ends in {@code .json}, and otherwise YAML. {@code -} is standard input. */
@@ -55,7 +57,7 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<Ten
             }
             return file.toString().toLowerCase(Locale.ROOT).endsWith(".json") ? parseJson(content) : parseYaml(content);
         } catch (IOException e) {
-            throw new InvalidInputException("cannot read pool file " + file + ": " + e, e);
+            throw new InvalidInputException("cannot read pool file " + file + ": " + ErrorMessages.describeError(e), e);
         } catch (InvalidInputException e) {
             throw new InvalidInputException(file + ": " + e.getMessage(), e);
         }
@@ -72,14 +74,7 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<Ten
                     .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .readValue(content);
         } catch (JacksonException e) {
-            TokenStreamLocation location = e.getLocation();
-            throw new InvalidInputException(
-                    "invalid JSON"
-                            + (location == null
-                                    ? ""
-                                    : " in line " + location.getLineNr() + ", column " + location.getColumnNr())
-                            + ": " + e.getOriginalMessage(),
-                    e);
+            throw new InvalidInputException("invalid JSON: " + JsonErrors.describeError(e), e);
         }
     }
 
@@ -94,7 +89,8 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<Ten
         String text = decodeText(content);
         try {
             // The library rejects tabs in positions where YAML and JSON allow them, and no valid value contains one.
-            String untabbed = text.replace('\t', ' ');
+            // The same goes for the no-break and other spaces of text that was pasted from a web page.
+            String untabbed = OTHER_SPACE.matcher(text).replaceAll(" ");
             new Load(settings).loadAllFromString(untabbed).forEach(documents::add);
             if (text.contains("<<")) {
                 MergeKeyCheck.checkText(untabbed, settings);

@@ -11,12 +11,14 @@ import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import java.nio.charset.Charset;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PoolFileTest {
     private static final String FIRST_DIGEST = "sha256:" + "9f".repeat(32);
@@ -296,5 +298,29 @@ class PoolFileTest {
                         .getFirst()
                         .getQuotaRate())
                 .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"// a", "{} {}", "{\"models\": [NaN]}", "{\"models\": [", "{\"models\": [}", "[+1]", "", "[01]"})
+    void jsonErrorNamesNoParserOption(String text) {
+        assertThatThrownBy(() -> PoolFile.parseJson(text.getBytes(UTF_8)))
+                .message()
+                .startsWith("invalid JSON: ")
+                .doesNotContain("`", "Feature", "REDACTED");
+    }
+
+    @Test
+    void pastedSpacesAreAcceptedAndInvisibleCharactersAreNamed() {
+        String text = "models:\n\u00a0 - {name:\u00a0a, approved_digests: [], quota: {rate: 1}}";
+        assertThat(PoolFile.parseYaml(text).models().getFirst().getName()).isEqualTo("a");
+        assertThatThrownBy(() -> PoolFile.parseYaml(text.replace("name", "name\u200b")))
+                .hasMessageContaining("'name<U+200B>'");
+    }
+
+    @Test
+    void missingFileIsDescribedInWords() {
+        assertThatThrownBy(() -> PoolFile.readFile(Path.of("/absent.yaml")))
+                .hasMessage("cannot read pool file /absent.yaml: no such file: /absent.yaml");
     }
 }

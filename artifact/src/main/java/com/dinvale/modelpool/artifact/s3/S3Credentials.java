@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.artifact.s3;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,7 +62,8 @@ final class S3Credentials implements AwsCredentialsProvider {
             anyCase.putAll(keys);
             return createCredentials(anyCase::get, message);
         } catch (IOException e) {
-            throw new InvalidInputException("cannot read S3 credentials file " + file + ": " + e, e);
+            throw new InvalidInputException(
+                    "cannot read S3 credentials file " + file + ": " + ErrorMessages.describeError(e), e);
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException(message);
         }

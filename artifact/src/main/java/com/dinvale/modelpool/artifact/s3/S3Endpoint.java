@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.artifact.s3;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.artifact.StoreLocation;
 import com.dinvale.modelpool.artifact.store.StoreEndpoint;
@@ -67,7 +68,8 @@ public final class S3Endpoint implements StoreEndpoint {
         try {
             return new S3Endpoint(location, loop, System.getenv());
         } catch (SSLException e) {
-            throw new OperationFailedException("cannot set up TLS for " + location.getBucketUrl() + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot set up TLS for " + location.getBucketUrl() + ": " + ErrorMessages.describeError(e), e);
         }
     }
 

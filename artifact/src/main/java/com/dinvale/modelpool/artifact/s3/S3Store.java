@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.artifact.s3;
 
 import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.*;
@@ -158,7 +159,8 @@ public final class S3Store implements ArtifactStore {
             }
             return manifest;
         } catch (IOException e) {
-            throw new OperationFailedException("cannot read the store's copy of " + digest + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot read the store's copy of " + digest + ": " + ErrorMessages.describeError(e), e);
         }
     }
 
@@ -320,7 +322,8 @@ public final class S3Store implements ArtifactStore {
         try (InputStream input = openObject(digest, suffix)) {
             return input.readNBytes(ChunkManifest.MAX_ENCODED_BYTES + 1);
         } catch (IOException e) {
-            throw new OperationFailedException("cannot read " + layout.getKey(digest, suffix) + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot read " + layout.getKey(digest, suffix) + ": " + ErrorMessages.describeError(e), e);
         }
     }
 

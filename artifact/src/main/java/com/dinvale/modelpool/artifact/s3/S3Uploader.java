@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.artifact.s3;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.artifact.UploadSource;
@@ -188,7 +189,8 @@ final class S3Uploader implements AutoCloseable {
             }
             return sender.apply(part);
         } catch (IOException e) {
-            throw new OperationFailedException("cannot read " + source.file() + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot read " + source.file() + ": " + ErrorMessages.describeError(e), e);
         } finally {
             partBuffers.release();
         }

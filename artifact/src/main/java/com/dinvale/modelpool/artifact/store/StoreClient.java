@@ -3,6 +3,7 @@ package com.dinvale.modelpool.artifact.store;
 import static com.dinvale.modelpool.artifact.store.StoreHttpClient.readBody;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
@@ -123,7 +124,7 @@ public final class StoreClient implements ArtifactStore, StoreOperations {
         try {
             body = BodyPublishers.ofFile(file);
         } catch (IOException e) {
-            throw new InvalidInputException("cannot read " + file + ": " + e, e);
+            throw new InvalidInputException("cannot read " + file + ": " + ErrorMessages.describeError(e), e);
         }
         Request request = createArtifactRequest("PUT", "/" + artifact.getDigest())
                 .withBody(body, BULK_REPLY_TIMEOUT.plusSeconds(artifact.getSizeBytes() / MIN_UPLOAD_BYTES_PER_SECOND));

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.artifact.store;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -68,7 +69,8 @@ final class StoreHttpClient implements AutoCloseable {
             return response;
         } catch (IOException e) {
             RequestFailedException failure = new RequestFailedException(
-                    RequestFailedException.NO_REPLY, "no reply from " + describeStore(request.uri()) + ": " + e);
+                    RequestFailedException.NO_REPLY,
+                    "no reply from " + describeStore(request.uri()) + ": " + ErrorMessages.describeError(e));
             failure.initCause(e);
             throw failure;
         } catch (InterruptedException e) {
@@ -155,7 +157,9 @@ final class StoreHttpClient implements AutoCloseable {
         try (InputStream body = openBody(response)) {
             return body.readAllBytes();
         } catch (IOException e) {
-            throw new OperationFailedException("incomplete reply from " + describeStore(response.uri()) + ": " + e, e);
+            throw new OperationFailedException(
+                    "incomplete reply from " + describeStore(response.uri()) + ": " + ErrorMessages.describeError(e),
+                    e);
         }
     }
 

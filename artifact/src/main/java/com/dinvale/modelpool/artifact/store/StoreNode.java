@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.artifact.store;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.artifact.SendWindow;
@@ -28,7 +29,8 @@ public final class StoreNode implements RunningNode {
         try {
             directory = new StoreDirectory(node.dataDirectory());
         } catch (IOException e) {
-            throw new OperationFailedException("cannot open data directory " + node.dataDirectory() + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot open data directory " + node.dataDirectory() + ": " + ErrorMessages.describeError(e), e);
         }
         LocalStore local = new LocalStore(node.id(), directory, new ClusterRegistry(node.dataDirectory()));
         group = new StoreGroup(local, peers);

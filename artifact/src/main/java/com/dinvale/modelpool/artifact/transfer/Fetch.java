@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.artifact.transfer;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.ChunkManifest;
@@ -315,7 +316,7 @@ final class Fetch implements ChunkSource.Listener {
         } catch (OperationFailedException e) {
             onFailed(source, "its copy is corrupt: " + e.getMessage(), true);
         } catch (IOException e) {
-            endFetch("cannot create " + entry.getFile() + ": " + e);
+            endFetch("cannot create " + entry.getFile() + ": " + ErrorMessages.describeError(e));
         }
         // The reply has named the store's zone, so another store may now rank higher.
         if (source instanceof StoreSource reader && reader.generation == 0 && !reader.isClosed()) {

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.artifact.transfer;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.ChunkManifest;
@@ -67,7 +68,8 @@ public final class TransferEngine {
             cache.loadEntries();
         } catch (IOException e) {
             throw new OperationFailedException(
-                    "cannot open the artifact cache in " + node.dataDirectory() + ": " + e, e);
+                    "cannot open the artifact cache in " + node.dataDirectory() + ": " + ErrorMessages.describeError(e),
+                    e);
         }
         while (!settings.cacheEnabled() && cache.evictEntry()) {}
         updateResidentImages();

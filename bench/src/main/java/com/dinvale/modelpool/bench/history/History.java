@@ -2,6 +2,7 @@ package com.dinvale.modelpool.bench.history;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.bench.Json;
 import com.dinvale.modelpool.bench.scenario.Workload;
@@ -79,7 +80,7 @@ public final class History {
                     .sorted()
                     .toList();
         } catch (IOException e) {
-            throw new InvalidInputException("cannot list " + path + ": " + e, e);
+            throw new InvalidInputException("cannot list " + path + ": " + ErrorMessages.describeError(e), e);
         }
     }
 
@@ -128,7 +129,8 @@ public final class History {
         } catch (EOFException e) {
             throw new InvalidInputException(file + " is truncated", e);
         } catch (IOException | JacksonException e) {
-            throw new InvalidInputException("cannot read the history " + file + ": " + e, e);
+            throw new InvalidInputException(
+                    "cannot read the history " + file + ": " + ErrorMessages.describeError(e), e);
         }
     }
 

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.bench.history;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.bench.Json;
 import java.io.BufferedOutputStream;
@@ -54,7 +55,7 @@ public final class HistoryWriter implements AutoCloseable {
             output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
             output.write((MAGIC + FORMAT_VERSION + "\n").getBytes(US_ASCII));
         } catch (IOException e) {
-            throw new OperationFailedException("cannot write " + file + ": " + e, e);
+            throw new OperationFailedException("cannot write " + file + ": " + ErrorMessages.describeError(e), e);
         }
         submitFrame(HEADER_FRAME, () -> compressJson(header));
     }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.bench.host;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.bench.history.RunClock;
 import java.io.IOException;
@@ -36,7 +37,8 @@ record ClockComparison(long offsetMicros, long errorMicros) {
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }
-            throw new OperationFailedException("cannot answer clock probes on UDP " + address + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot answer clock probes on UDP " + address + ": " + ErrorMessages.describeError(e), e);
         }
     }
 

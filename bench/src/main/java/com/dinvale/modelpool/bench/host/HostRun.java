@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.bench.host;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.SecretFiles;
@@ -223,7 +224,8 @@ public final class HostRun {
                             + " choose another --start-at or --data-dir",
                     e);
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot create directory " + directory + ": " + e, e);
+            throw new UncheckedIOException(
+                    "cannot create directory " + directory + ": " + ErrorMessages.describeError(e), e);
         }
     }
 

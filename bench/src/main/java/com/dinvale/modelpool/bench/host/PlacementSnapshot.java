@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.bench.Json;
 import com.dinvale.modelpool.bench.check.StatusView;
@@ -93,7 +94,8 @@ final class PlacementSnapshot {
                 }
             });
         } catch (IOException e) {
-            throw new OperationFailedException("cannot listen on " + address + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot listen on " + address + ": " + ErrorMessages.describeError(e), e);
         }
         server.start();
         try {

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.bench.load;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import com.dinvale.modelpool.bench.scenario.Protocol;
@@ -95,7 +96,8 @@ final class NettySender implements Sender {
                             applicationProtocol))
                     .build();
         } catch (SSLException | IllegalArgumentException e) {
-            throw new InvalidInputException("cannot read certificates from " + authorityFile + ": " + e, e);
+            throw new InvalidInputException(
+                    "cannot read certificates from " + authorityFile + ": " + ErrorMessages.describeError(e), e);
         }
     }
 

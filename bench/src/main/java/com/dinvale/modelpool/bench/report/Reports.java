@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.bench.report;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.bench.Json;
 import com.dinvale.modelpool.bench.check.Checker;
@@ -230,7 +231,8 @@ public final class Reports {
             Files.writeString(directory.resolve("plot.svg"), HtmlReport.formatOverview(report));
             Files.writeString(directory.resolve("summary.txt"), TextSummary.formatReport(report));
         } catch (IOException e) {
-            throw new OperationFailedException("cannot write the report to " + directory + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot write the report to " + directory + ": " + ErrorMessages.describeError(e), e);
         }
     }
 }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.bench.run;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.bench.history.History;
@@ -266,7 +267,8 @@ public final class LocalRun {
                 Files.move(log, savedLogs.resolve(log.getFileName()));
             }
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot move the logs to " + savedLogs + ": " + e, e);
+            throw new UncheckedIOException(
+                    "cannot move the logs to " + savedLogs + ": " + ErrorMessages.describeError(e), e);
         }
         Directories.deleteDirectory(clusterDirectory);
     }

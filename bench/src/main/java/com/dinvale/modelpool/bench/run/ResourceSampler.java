@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.bench.run;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.bench.history.HistoryEvent.CpuSampled;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ResourcesSampled;
@@ -113,7 +114,7 @@ public final class ResourceSampler {
                 }
             }
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot read /proc/stat: " + e, e);
+            throw new UncheckedIOException("cannot read /proc/stat: " + ErrorMessages.describeError(e), e);
         }
         Map<String, BitSet> cpusByRole = new HashMap<>();
         if (generatesLoad) {

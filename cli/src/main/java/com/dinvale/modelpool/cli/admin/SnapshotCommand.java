@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.admin;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.client.admin.AdminClient;
@@ -122,7 +123,8 @@ public final class SnapshotCommand {
                 }
                 return Files.readString(file);
             } catch (IOException e) {
-                throw new InvalidInputException("cannot read backup " + file + ": " + e, e);
+                throw new InvalidInputException(
+                        "cannot read backup " + file + ": " + ErrorMessages.describeError(e), e);
             }
         }
     }

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.cli.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.cli.options.Converters;
@@ -128,7 +129,7 @@ public final class UpCommand implements Runnable {
             }
             startCluster(spec);
         } catch (IOException e) {
-            throw new OperationFailedException("cannot lock " + lockFile + ": " + e, e);
+            throw new OperationFailedException("cannot lock " + lockFile + ": " + ErrorMessages.describeError(e), e);
         }
     }
 

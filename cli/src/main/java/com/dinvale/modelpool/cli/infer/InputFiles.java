@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.infer;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.tensor.Parameter;
@@ -67,7 +68,7 @@ final class InputFiles {
             }
             return contents;
         } catch (IOException e) {
-            throw new InvalidInputException("cannot read " + file + ": " + e, e);
+            throw new InvalidInputException("cannot read " + file + ": " + ErrorMessages.describeError(e), e);
         }
     }
 }

@@ -1,6 +1,8 @@
 package com.dinvale.modelpool.cli.plan;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.JsonErrors;
 import com.dinvale.modelpool.core.capacity.ServiceTimes;
 import java.io.IOException;
 import java.io.InputStream;
@@ -65,9 +67,9 @@ public record ModelProfile(
             throw new InvalidInputException(
                     file + " has a key in " + BATCH_TIMES_KEY + " that is not a whole number", e);
         } catch (JacksonException e) {
-            throw new InvalidInputException(file + " is not valid JSON: " + e.getOriginalMessage(), e);
+            throw new InvalidInputException(file + " is not valid JSON: " + JsonErrors.describeError(e), e);
         } catch (IOException e) {
-            throw new InvalidInputException("cannot read " + file + ": " + e, e);
+            throw new InvalidInputException("cannot read " + file + ": " + ErrorMessages.describeError(e), e);
         }
     }
 }

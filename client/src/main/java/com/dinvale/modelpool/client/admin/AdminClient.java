@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.client.admin;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.TrustedAuthorities;
 import java.io.IOException;
@@ -76,7 +77,8 @@ public final class AdminClient implements AutoCloseable {
         } catch (IOException e) {
             throw new OperationFailedException(
                     "no reply from controller " + controller + " to " + method + " " + path
-                            + (method.equals("GET") ? "" : "; the outcome is unknown") + ": " + e,
+                            + (method.equals("GET") ? "" : "; the outcome is unknown") + ": "
+                            + ErrorMessages.describeError(e),
                     e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.client.routing;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
@@ -51,7 +52,8 @@ public final class TlsContexts {
                     .applicationProtocolConfig(HTTP2)
                     .build();
         } catch (SSLException | IllegalArgumentException e) {
-            throw new InvalidInputException("cannot read certificates from " + authorityFile + ": " + e, e);
+            throw new InvalidInputException(
+                    "cannot read certificates from " + authorityFile + ": " + ErrorMessages.describeError(e), e);
         }
     }
 

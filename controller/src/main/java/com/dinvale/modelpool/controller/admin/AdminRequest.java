@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.JsonErrors;
 import com.dinvale.modelpool.core.policy.Author;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -73,7 +74,7 @@ public record AdminRequest(Author author, Map<String, String> parameters, String
         try {
             return JsonMapper.shared().readTree(copyBody());
         } catch (JacksonException e) {
-            throw new InvalidInputException("the body is not JSON: " + e.getOriginalMessage(), e);
+            throw new InvalidInputException("the body is not JSON: " + JsonErrors.describeError(e), e);
         }
     }
 }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.controller.raft;
 
 import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.StateFiles;
 import com.dinvale.modelpool.api.StateFiles.CorruptionException;
@@ -207,7 +208,8 @@ record GroupStorage(Path directory, GroupOrigin origin) {
         try {
             return readLogEnd().state().message();
         } catch (IOException e) {
-            throw new OperationFailedException("cannot read the log in " + directory + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot read the log in " + directory + ": " + ErrorMessages.describeError(e), e);
         }
     }
 
@@ -309,7 +311,7 @@ record GroupStorage(Path directory, GroupOrigin origin) {
             if (e instanceof IOException && file.getFileName().toString().contains("inprogress")) {
                 return false;
             }
-            throw new CorruptionException(file + " is corrupt: " + e, e);
+            throw new CorruptionException(file + " is corrupt: " + ErrorMessages.describeError(e), e);
         }
     }
 

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.controller.raft;
 
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.StateFiles;
 import com.dinvale.modelpool.api.StateFiles.CorruptionException;
@@ -42,7 +43,8 @@ final class MemberStorage {
         try {
             Files.createDirectories(dataDirectory);
         } catch (IOException e) {
-            throw new OperationFailedException("cannot use data directory " + dataDirectory + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot use data directory " + dataDirectory + ": " + ErrorMessages.describeError(e), e);
         }
         reloadStatus();
     }
@@ -109,7 +111,7 @@ final class MemberStorage {
                 failure = "";
             }
         } catch (IOException e) {
-            recordFailure("cannot write the Raft log: " + e);
+            recordFailure("cannot write the Raft log: " + ErrorMessages.describeError(e));
         }
     }
 
@@ -141,7 +143,8 @@ final class MemberStorage {
         try {
             StateFiles.writeMessage(dataDirectory.resolve(PROMISE_FILE), promise);
         } catch (IOException e) {
-            recordFailure("cannot store the promise of epoch " + promise.getEpoch() + ": " + e);
+            recordFailure(
+                    "cannot store the promise of epoch " + promise.getEpoch() + ": " + ErrorMessages.describeError(e));
             throw e;
         }
         status = status.toBuilder().setPromise(promise).build();
@@ -170,7 +173,7 @@ final class MemberStorage {
                 LOG.error("the log in {} is damaged", dataDirectory, e);
             }
         } catch (IOException e) {
-            recordFailure("cannot read the Raft log: " + e);
+            recordFailure("cannot read the Raft log: " + ErrorMessages.describeError(e));
             readable = false;
         }
         status = next.build();
@@ -190,7 +193,7 @@ final class MemberStorage {
             }
             next.writeOrigin();
         } catch (IOException e) {
-            recordFailure("cannot store epoch " + origin.getGroup().getEpoch() + ": " + e);
+            recordFailure("cannot store epoch " + origin.getGroup().getEpoch() + ": " + ErrorMessages.describeError(e));
             // An epoch that a restart may find must supersede the previous one at once.
             if (next.isOriginAbsent()) {
                 throw e;

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.controller.raft;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.EpochPromise;
@@ -297,7 +298,7 @@ public final class MemberSupervisor implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             LOG.error("cannot start the Raft server", e);
             failedStartCount++;
-            storage.recordFailure("cannot start the Raft server: " + e);
+            storage.recordFailure("cannot start the Raft server: " + ErrorMessages.describeError(e));
         } finally {
             state = next;
         }
@@ -375,7 +376,8 @@ public final class MemberSupervisor implements AutoCloseable {
         try {
             return operation.run();
         } catch (IOException e) {
-            throw new OperationFailedException(identity.getId() + " cannot write to its --data-dir: " + e, e);
+            throw new OperationFailedException(
+                    identity.getId() + " cannot write to its --data-dir: " + ErrorMessages.describeError(e), e);
         } finally {
             lock.unlock();
         }

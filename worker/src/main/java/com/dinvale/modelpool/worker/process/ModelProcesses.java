@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.worker.process;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.Scheduler;
@@ -82,7 +83,8 @@ public final class ModelProcesses implements AutoCloseable {
                     loadTimeout,
                     this::updateAffinities);
         } catch (IOException e) {
-            throw new OperationFailedException("cannot create directory " + directory + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot create directory " + directory + ": " + ErrorMessages.describeError(e), e);
         }
         idleWait = new IdleTimeWait(loop, Linux.getAffinity().cardinality(), idleClock);
         spares = new SpareProcesses(
@@ -149,7 +151,9 @@ public final class ModelProcesses implements AutoCloseable {
             return new ModelSocket(loop, socketPath, this::findProcess);
         } catch (IOException e) {
             throw new OperationFailedException(
-                    "cannot create a socket in " + command.getWorkingDirectory() + ": " + e, e);
+                    "cannot create a socket in " + command.getWorkingDirectory() + ": "
+                            + ErrorMessages.describeError(e),
+                    e);
         }
     }
 

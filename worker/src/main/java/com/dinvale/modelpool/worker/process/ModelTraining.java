@@ -2,6 +2,7 @@ package com.dinvale.modelpool.worker.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -64,7 +65,8 @@ public final class ModelTraining implements ReplicaHost.Events {
                 FileTrees.deleteTree(directory);
             }
         } catch (IOException e) {
-            throw new OperationFailedException("cannot create the model cache in " + cacheDirectory + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot create the model cache in " + cacheDirectory + ": " + ErrorMessages.describeError(e), e);
         }
     }
 

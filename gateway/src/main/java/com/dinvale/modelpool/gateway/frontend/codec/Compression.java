@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.gateway.frontend.codec;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
@@ -52,7 +53,9 @@ public enum Compression {
             return input.read() < 0;
         } catch (IOException e) {
             throw new InvalidInputException(
-                    "the body is not valid " + name().toLowerCase(Locale.ROOT) + " data: " + e, e);
+                    "the body is not valid " + name().toLowerCase(Locale.ROOT) + " data: "
+                            + ErrorMessages.describeError(e),
+                    e);
         }
     }
 }
