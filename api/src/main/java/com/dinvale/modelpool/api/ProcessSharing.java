@@ -6,7 +6,23 @@ import com.dinvale.modelpool.api.proto.Priority;
 
 /** Which replicas may run in a process that other models share. See journal/shared-processes.md. */
 public final class ProcessSharing {
+    /** What a derived {@code memory} adds for the requests of a model that is not synthetic. */
+    public static final long WORKING_BYTES = 256L << 20;
+
     private ProcessSharing() {}
+
+    /**
+     * Returns the limit on the memory of a replica whose version has the runtime and memory of {@code model}. The derived
+     * memory of a shared ONNX model counts only its session, because few of the models run at any time.
+     */
+    public static long getMemoryLimitBytes(ModelPolicyOrBuilder model) {
+        return model.getMemoryBytes()
+                + (countsOnlySession(model, model.getRuntime(), model.getMemoryBytes()) ? WORKING_BYTES : 0);
+    }
+
+    private static boolean countsOnlySession(ModelPolicyOrBuilder model, String runtime, long memoryBytes) {
+        return model.getMemoryDerived() && runtime.equals("onnx") && memoryBytes < WORKING_BYTES;
+    }
 
     /** Returns whether a replica with the policy's own runtime and memory may share a process. */
     public static boolean mayShare(ModelPolicyOrBuilder model) {

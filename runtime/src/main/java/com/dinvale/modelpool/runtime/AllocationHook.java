@@ -59,6 +59,9 @@ final class AllocationHook {
 
         /** Returns false for an address that is not from {@link #allocateTensor}. */
         boolean tryFreeTensor(long address);
+
+        /** Precedes the allocation of a tensor of any size, and so nearly every operator. */
+        default void waitWhileSuspended() {}
     }
 
     private AllocationHook() {}
@@ -147,9 +150,11 @@ final class AllocationHook {
     /** Stands for {@code aligned_alloc}. */
     @SuppressWarnings("UnusedVariable")
     private static long allocateAligned(long alignment, long byteCount, long unusedThird) {
+        TensorAllocator tensorAllocator = Objects.requireNonNull(allocator);
+        tensorAllocator.waitWhileSuspended();
         long address = byteCount < TensorHeap.MIN_TENSOR_BYTES || alignment > PageTable.PAGE_BYTES
                 ? TensorAllocator.UNMANAGED
-                : Objects.requireNonNull(allocator).allocateTensor(byteCount);
+                : tensorAllocator.allocateTensor(byteCount);
         return address == TensorAllocator.UNMANAGED
                 ? Libc.callLongFunction(ALIGNED_ALLOC, alignment, byteCount, 0, 0)
                 : address;

@@ -1,6 +1,10 @@
 package com.dinvale.modelpool.runtime;
 
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs batches on a loaded model, and withholds results that unverified bytes of its files may have caused. Thread-safe. */
 final class BatchRunner {
     private static final int MAX_RUN_COUNT = 3;
+    private static final long REPEATED_WARM_UP_LIMIT_NANOS = 250_000_000;
 
     private final Model model;
     private final @Nullable UnpackedArchive archive;
@@ -68,6 +73,44 @@ final class BatchRunner {
         if (!control.isCancelled()) {
             exitIfArchiveChanged();
         }
+    }
+
+    /** Runs the model on the calling thread, whose id is {@code threadId}, and returns the time of one request. */
+    long warmUp(int threadId) {
+        try (NativeBlock inputs = encodeTensors(model.createWarmUpInputs())) {
+            long nanos = runWarmUpRequest(inputs.bytes, threadId);
+            // The first run includes class loading and lazy initialization, so only the second shows the service time.
+            return nanos < REPEATED_WARM_UP_LIMIT_NANOS
+                    ? Math.min(nanos, runWarmUpRequest(inputs.bytes, threadId))
+                    : nanos;
+        }
+    }
+
+    /** Runs a request through the same code as a request thread does, and returns its duration. */
+    private long runWarmUpRequest(ByteBuffer inputs, int threadId) {
+        BatchMember member = new BatchMember(
+                inputs.duplicate(), (outputs, _) -> encodeTensors(outputs).close());
+        RequestControl control = new RequestControl(threadId);
+        long startNanos = System.nanoTime();
+        control.beginRequest(1, 1, model.getSuspension() != ModelProtocol.Suspension.SIGNAL);
+        runBatch(List.of(member), false, control);
+        Throwable error = member.getError();
+        if (error instanceof InvalidInputException || error instanceof OperationFailedException) {
+            // A signature does not say which values or sizes are valid, so a sound model may reject these inputs.
+            System.err.println("the model rejects its warm-up inputs: " + error.getMessage());
+        } else if (error instanceof Error fatal) {
+            throw fatal;
+        } else if (error != null) {
+            throw (RuntimeException) error;
+        }
+        return System.nanoTime() - startNanos;
+    }
+
+    private static NativeBlock encodeTensors(List<Tensor> tensors) {
+        NativeBlock batch = new NativeBlock(TensorBatch.getEncodedSize(tensors));
+        TensorBatch.encodeTensors(tensors, batch.bytes);
+        batch.bytes.flip();
+        return batch;
     }
 
     long getEvictionCount() {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * refused before it is written, because an operator cannot be stopped. All other memory is sampled, each time that the
  * process has used the CPU time in which it could have reached the limit: an idle process is never sampled. Thread-safe.
  */
-final class MemoryMonitor implements AllocationHook.TensorAllocator {
+final class MemoryMonitor implements RequestMemory, AllocationHook.TensorAllocator {
     /** Other requests may exceed the limit by this much, until a stopped one has freed its memory. */
     private static final long OVERDRAFT_BYTES = 32 << 20;
 
@@ -21,11 +21,8 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
     /** If this many requests have been stopped without a return below the limit, the excess is not theirs. */
     private static final int MAX_STOP_COUNT = 100;
 
-    /** Among the fields of {@code /proc/PID/stat} that follow the thread's name. */
-    private static final int STAT_MINFLT_INDEX = 7;
-
     /** One running request. */
-    final class Registration implements AutoCloseable {
+    final class Request implements RequestMemory.Registration {
         private final Runnable stopAction;
         private final int threadId;
         private final Thread thread = Thread.currentThread();
@@ -33,21 +30,19 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
         private long tensorBytes;
         private volatile boolean exceeded;
 
-        private Registration(int threadId, Runnable stopAction) {
+        private Request(int threadId, Runnable stopAction) {
             this.threadId = threadId;
             this.stopAction = stopAction;
         }
 
-        boolean hasExceededMemory() {
+        @Override
+        public boolean hasExceededMemory() {
             return exceeded;
         }
 
         /** Page faults show strings and containers too, but not the tensors that reuse pages. */
         private long estimateBytes() {
-            String stat = ProcessTree.readFile(threadId, "task/" + threadId + "/stat");
-            long faultCount = stat.isEmpty()
-                    ? initialFaultCount
-                    : Long.parseLong(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[STAT_MINFLT_INDEX]);
+            long faultCount = ThreadCounters.readPageFaults(threadId);
             return Math.max(tensorBytes, (faultCount - initialFaultCount) * PageTable.PAGE_BYTES);
         }
 
@@ -67,7 +62,7 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
         }
     }
 
-    private final List<Registration> requests = new ArrayList<>();
+    private final List<Request> requests = new ArrayList<>();
     private final TensorHeap heap;
 
     /** Bounds the period, because the budget falls to this at the end of the load. */
@@ -92,9 +87,10 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
         sessionBytes = ProcessMemory.readResidentBytes();
     }
 
-    /** Called on thread {@code threadId}. {@code stopAction} runs on any thread, and never after the close. */
-    synchronized Registration registerRequest(int threadId, Runnable stopAction) {
-        requests.add(new Registration(threadId, stopAction));
+    /** The limit of the process includes the allowance for inputs. */
+    @Override
+    public synchronized Request registerRequest(RequestControl control, long inputBytes, Runnable stopAction) {
+        requests.add(new Request(control.getThreadId(), stopAction));
         return requests.getLast();
     }
 
@@ -122,7 +118,7 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
 
     @Override
     public synchronized long allocateTensor(long byteCount) {
-        Registration own = findOwnRequest();
+        Request own = findOwnRequest();
         if (own == null) {
             // An exception in a helper thread would end the process. Its memory is sampled like any other.
             return UNMANAGED;
@@ -139,7 +135,7 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
         return address;
     }
 
-    private boolean makeRoom(Registration own, long byteCount) {
+    private boolean makeRoom(Request own, long byteCount) {
         long newBytes = heap.countNewBytes(byteCount);
         if (newBytes == 0 || newBytes <= measureRoomBytes()) {
             return true;
@@ -155,7 +151,7 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
         if (isStopping()) {
             return true;
         }
-        Registration largest = findLargestRequest(own.estimateBytes() + byteCount);
+        Request largest = findLargestRequest(own.estimateBytes() + byteCount);
         if (largest == null || largest.equals(own)) {
             return false;
         }
@@ -170,7 +166,7 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
         }
         synchronized (this) {
             long byteCount = heap.freeBlock(address);
-            Registration own = findOwnRequest();
+            Request own = findOwnRequest();
             if (own != null) {
                 own.tensorBytes -= byteCount;
             }
@@ -178,7 +174,7 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
         return true;
     }
 
-    private @Nullable Registration findOwnRequest() {
+    private @Nullable Request findOwnRequest() {
         for (int index = 0; index < requests.size(); index++) {
             if (requests.get(index).thread.equals(Thread.currentThread())) {
                 return requests.get(index);
@@ -214,7 +210,7 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
         // Beside a stopped request, only further growth shows that another one takes too much.
         if (!stopping || (-roomBytes > OVERDRAFT_BYTES && growthBytes > SMALL_REQUEST_BYTES)) {
             boolean blamesAny = !stopping && growthBytes > OVERDRAFT_BYTES;
-            Registration largest = findLargestRequest(blamesAny ? -1 : SMALL_REQUEST_BYTES);
+            Request largest = findLargestRequest(blamesAny ? -1 : SMALL_REQUEST_BYTES);
             if (largest != null) {
                 stopRequest(largest);
             } else if (stopping && growthBytes > ProcessMemory.getLimitBytes()) {
@@ -229,10 +225,10 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
     }
 
     /** Returns the largest of the requests that have not been stopped, if it has more than {@code minBytes}. */
-    private @Nullable Registration findLargestRequest(long minBytes) {
-        Registration largest = null;
+    private @Nullable Request findLargestRequest(long minBytes) {
+        Request largest = null;
         long maxBytes = minBytes;
-        for (Registration request : requests) {
+        for (Request request : requests) {
             long byteCount = request.exceeded ? minBytes : request.estimateBytes();
             if (byteCount > maxBytes) {
                 largest = request;
@@ -242,12 +238,12 @@ final class MemoryMonitor implements AllocationHook.TensorAllocator {
         return largest;
     }
 
-    private void recordExcess(Registration request) {
+    private void recordExcess(Request request) {
         request.exceeded = true;
         usedBytesAtStop = measureUsedBytes();
     }
 
-    private void stopRequest(Registration request) {
+    private void stopRequest(Request request) {
         recordExcess(request);
         stopCount++;
         AllocationHook.failAllocation(request.thread);

@@ -47,6 +47,11 @@ interface Model {
     /** Follows the warm-up, and precedes the first request. */
     default void finishLoad() {}
 
+    /** Frees the memory of a model in a shared process. No request runs, and none follows. */
+    default void unloadModel() {
+        throw new UnsupportedOperationException("only the exit of its process frees this model");
+    }
+
     /** Returns how long after the hand-over of its artifact the model is ready at the earliest. */
     default long getMinLoadNanos() {
         return 0;

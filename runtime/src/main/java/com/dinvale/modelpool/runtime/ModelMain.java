@@ -2,37 +2,32 @@ package com.dinvale.modelpool.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dinvale.modelpool.api.InvalidInputException;
-import com.dinvale.modelpool.api.OperationFailedException;
-import com.dinvale.modelpool.api.tensor.Tensor;
-import com.dinvale.modelpool.api.tensor.TensorBatch;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A model process: one replica, with a thread for each slot of its worker. It exits when its control connection closes. */
+/** A model process: one replica or many shared ones, with a thread for each slot of its worker. It exits when its control connection closes. */
 public final class ModelMain {
-    private static final long REPEATED_WARM_UP_LIMIT_NANOS = 250_000_000;
-
     private final ModelRuntime runtime;
     private final long launchId;
     private final Map<Integer, RequestControl> controlsByThreadId = new ConcurrentHashMap<>();
+    private final SharedModels sharedModels;
     private volatile @Nullable BatchRunner runner;
     private int threadCount;
 
     private ModelMain(ModelRuntime runtime, long launchId) {
         this.runtime = runtime;
         this.launchId = launchId;
+        sharedModels = new SharedModels(runtime);
     }
 
     /** Arguments: the runtime, the launch id, the worker's slot count, its process id, and {@code spare} for one that should warm up. */
@@ -45,7 +40,7 @@ public final class ModelMain {
         process.runtime.initializeRuntime();
         if (arguments.length > 4) {
             SpareWarmUp.runRequests(
-                    process.launchId, (socketName, trial) -> process.serveRequests(socketName, 0, () -> trial));
+                    process.launchId, (socketName, trial) -> process.serveRequests(socketName, 0, _ -> trial));
         }
         // The first connection initializes classes, which the request threads would otherwise race to do.
         ModelChannel control = new ModelChannel(
@@ -68,7 +63,13 @@ public final class ModelMain {
         Thread.ofPlatform()
                 .name("slot-" + index)
                 .daemon()
-                .start(() -> serveRequests(ModelProtocol.SOCKET_NAME, index, () -> Objects.requireNonNull(runner)));
+                .start(() -> serveRequests(ModelProtocol.SOCKET_NAME, index, this::getRunner));
+    }
+
+    private BatchRunner getRunner(int modelId) {
+        return modelId == ModelProtocol.SOLE_MODEL_ID
+                ? Objects.requireNonNull(runner)
+                : sharedModels.getRunner(modelId);
     }
 
     private void serveControlFrame(ModelChannel channel, ModelChannel.Frame frame) throws IOException {
@@ -108,14 +109,14 @@ public final class ModelMain {
     }
 
     @SuppressWarnings("CatchAndPrintStackTrace") // Standard error is the worker's log.
-    private void serveRequests(String socketName, int threadIndex, Supplier<BatchRunner> runnerSupplier) {
+    private void serveRequests(String socketName, int threadIndex, IntFunction<BatchRunner> runners) {
         try {
             int threadId = ThreadIds.getCurrent();
             RequestControl control = new RequestControl(threadId);
             controlsByThreadId.put(threadId, control);
             try (ModelChannel channel = new ModelChannel(socketName, launchId, threadIndex, threadId);
                     RequestMeter meter = new RequestMeter(control)) {
-                new RequestLoop(channel, control, meter, runnerSupplier).serveBatches();
+                new RequestLoop(channel, control, meter, runners, sharedModels).serveBatches();
             }
         } catch (IOException expected) {
             // The worker has closed the connection.
@@ -146,11 +147,7 @@ public final class ModelMain {
         UnpackedArchive archive = runtime.unpackArchive(load);
         Model loaded = runtime.loadModel(load, archive);
         BatchRunner batchRunner = new BatchRunner(loaded, archive, runtime);
-        long warmUpNanos = warmUp(loaded, batchRunner);
-        if (warmUpNanos < REPEATED_WARM_UP_LIMIT_NANOS) {
-            // The first run includes class loading and lazy initialization, so only the second shows the service time.
-            warmUpNanos = Math.min(warmUpNanos, warmUp(loaded, batchRunner));
-        }
+        long warmUpNanos = batchRunner.warmUp(ThreadIds.getCurrent());
         if (archive != null) {
             archive.finishLoad();
             batchRunner.exitIfArchiveChanged();
@@ -175,32 +172,6 @@ public final class ModelMain {
         }
         sleepUntil(handOverNanos + loaded.getMinLoadNanos());
         return reply.toByteArray();
-    }
-
-    /** Runs a request through the same code as a request thread does, and returns its duration. */
-    private static long warmUp(Model loaded, BatchRunner batchRunner) throws IOException {
-        BatchMember member =
-                new BatchMember(encodeTensors(loaded.createWarmUpInputs()), (outputs, _) -> encodeTensors(outputs));
-        RequestControl control = new RequestControl(ThreadIds.getCurrent());
-        long startNanos = System.nanoTime();
-        control.beginRequest(1, 1, loaded.getSuspension() != ModelProtocol.Suspension.SIGNAL);
-        batchRunner.runBatch(List.of(member), false, control);
-        Throwable error = member.getError();
-        if (error instanceof InvalidInputException || error instanceof OperationFailedException) {
-            // A signature does not say which values or sizes are valid, so a sound model may reject these inputs.
-            System.err.println("the model rejects its warm-up inputs: " + error.getMessage());
-        } else if (error instanceof Error fatal) {
-            throw fatal;
-        } else if (error != null) {
-            throw (RuntimeException) error;
-        }
-        return System.nanoTime() - startNanos;
-    }
-
-    private static ByteBuffer encodeTensors(List<Tensor> tensors) {
-        ByteBuffer batch = ByteBuffer.allocateDirect(TensorBatch.getEncodedSize(tensors));
-        TensorBatch.encodeTensors(tensors, batch);
-        return batch.flip();
     }
 
     private static void sleepUntil(long endNanos) {

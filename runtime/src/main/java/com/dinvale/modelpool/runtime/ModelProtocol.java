@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.runtime;
 
+import com.dinvale.modelpool.api.ProcessSharing;
+
 /**
  * The frames between a worker and a model process. The process opens one control connection and one connection per
  * request thread to the worker's Unix socket, so that a request goes straight to the thread that runs it.
@@ -18,6 +20,12 @@ public final class ModelProtocol {
 
     /** What a runtime may add to the model's memory: heap, compiled code and thread stacks, or an interpreter. */
     public static final long RUNTIME_HEADROOM_BYTES = 64 << 20;
+
+    /** What a shared ONNX process keeps for the tensors of later requests, at most. */
+    public static final long SHARED_WORKING_BYTES = ProcessSharing.WORKING_BYTES + RUNTIME_HEADROOM_BYTES;
+
+    /** The id of the model in a process of its own. The models of a shared process have higher ones. */
+    public static final int SOLE_MODEL_ID = 0;
 
     /** A request exists as a frame, as tensors, as outputs and as a reply. */
     public static final int REQUEST_COPY_COUNT = 4;
@@ -56,7 +64,7 @@ public final class ModelProtocol {
     public static final byte PROBE = 3;
 
     /**
-     * To the process on a request thread's connection: a batch of requests. The body has the 4-byte number of its slots,
+     * To the process on a request thread's connection: a batch of requests. The body has the 4-byte id of the model, the 4-byte number of its slots,
      * a 4-byte 1 if the requests may be joined and else 0, the 4-byte number of its requests, the 4-byte size of each, and then the tensor batch of each. The process answers
      * with one frame for each request, in their order, or with one {@link #BATCH_TOO_LARGE}.
      */
@@ -108,9 +116,22 @@ public final class ModelProtocol {
      */
     public static final byte SPLIT = 18;
 
+    /**
+     * To a process without a sole model, on the connection of a thread that has no request: the 4-byte id of a further model,
+     * the 8-byte sizes of its memory and of its limit, and the artifact's path. From the process: the 8-byte times of a
+     * warm-up request and of the shortest load, the name of a {@link Suspension}, and a {@link Signature}.
+     */
+    public static final byte LOAD_SHARED = 19;
+
+    /** From the process: why the model of a {@link #LOAD_SHARED} needs a process of its own. */
+    public static final byte NOT_SHAREABLE = 20;
+
+    /** To the process, like {@link #LOAD_SHARED}: the 4-byte id of a model that has no request. From it: no body. */
+    public static final byte UNLOAD = 21;
+
     /** How a request is kept from using a slot that it has lost. */
     public enum Suspension {
-        /** It computes on its thread. The worker stops the process, or moves the thread to another slot's CPU. */
+        /** It computes on its thread. The worker stops the process, or moves the thread to another slot's CPU. In a shared process, {@link #SUSPEND} also blocks the thread before its next operator. */
         SIGNAL,
         /** It only waits, and {@link #SUSPEND} stops its timer. */
         TIMER,

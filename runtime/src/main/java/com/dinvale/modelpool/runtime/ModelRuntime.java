@@ -53,21 +53,23 @@ public enum ModelRuntime {
         try {
             return createModel(request, archive);
         } catch (InvalidInputException e) {
-            // What the file is says more than a parser's error. Detection comes second, because it knows only the usual
-            // forms.
-            String problem = archive == null
-                    ? FormatDetector.inspectPath(request.artifact()).findProblem(name().toLowerCase(Locale.ROOT))
-                    : null;
-            throw problem == null || (this == SYNTHETIC && problem.startsWith(FileType.JSON.getDescription()))
-                    ? e
-                    : new InvalidInputException("the artifact is " + problem, e);
+            throw archive == null ? explainRejection(request.artifact(), e) : e;
         }
+    }
+
+    /** What the file is says more than a parser's error. Detection comes second, because it knows only the usual forms. */
+    InvalidInputException explainRejection(Path artifact, InvalidInputException rejection) throws IOException {
+        String problem = FormatDetector.inspectPath(artifact).findProblem(name().toLowerCase(Locale.ROOT));
+        return problem == null || (this == SYNTHETIC && problem.startsWith(FileType.JSON.getDescription()))
+                ? rejection
+                : new InvalidInputException("the artifact is " + problem, rejection);
     }
 
     private Model createModel(LoadRequest request, @Nullable UnpackedArchive archive) throws IOException {
         return switch (this) {
             case SYNTHETIC -> new SyntheticModel(request.artifact(), request.memoryBytes());
-            case ONNX -> new OnnxModel(archive == null ? request.artifact() : archive.findModelFile("onnx"), request);
+            case ONNX ->
+                OnnxModel.loadSole(archive == null ? request.artifact() : archive.findModelFile("onnx"), request);
             case PROCESS -> {
                 if (archive == null) {
                     throw new InvalidInputException("the artifact is not an archive");

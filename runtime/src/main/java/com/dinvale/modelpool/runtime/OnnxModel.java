@@ -18,28 +18,54 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * An ONNX model on ONNX Runtime's CPU provider. A request computes on its own thread, and with {@code threads} on a session's helpers too. What a load allocates lives
- * as long as the process.
+ * An ONNX model on ONNX Runtime's CPU provider. A request computes on its own thread, and with {@code threads} on a session's helpers too.
  */
 final class OnnxModel implements Model {
+    private static final ThreadLocal<ThreadState> THREAD_STATES = ThreadLocal.withInitial(ThreadState::new);
+
     private final long allocator;
     private final OnnxSessions sessions;
     private final Signature signature;
     private final List<String> allOutputNames;
-    private final MemoryMonitor memoryMonitor;
+    private final RequestMemory memory;
 
     /** The names of the inputs and outputs, as C strings. It does not change after the load. */
     private final Map<String, Long> addressesByName = new HashMap<>();
 
-    @SuppressWarnings("ThreadLocalUsage") // A process has one model.
-    private final ThreadLocal<ThreadState> threadStates = ThreadLocal.withInitial(ThreadState::new);
+    /** Loads the sole model of this process. */
+    static OnnxModel loadSole(Path artifact, LoadRequest request) throws IOException {
+        MemoryMonitor monitor = new MemoryMonitor(request.memoryBytes() + ModelProtocol.RUNTIME_HEADROOM_BYTES);
+        int threadCount = Math.min(request.threadCount(), request.slotCount());
+        OnnxModel model = new OnnxModel(artifact, threadCount, request.slotCount(), request.memoryBytes(), monitor);
+        monitor.recordSession();
+        AllocationHook.redirectTensors(OrtLibrary.findEntryPoint(), monitor);
+        return model;
+    }
 
-    OnnxModel(Path artifact, LoadRequest request) throws IOException {
-        memoryMonitor = new MemoryMonitor(request.memoryBytes() + ModelProtocol.RUNTIME_HEADROOM_BYTES);
+    /** Loads a further model of a shared process. */
+    static OnnxModel loadShared(Path artifact, RequestMemory memory) throws IOException {
+        try {
+            return new OnnxModel(artifact, 1, 1, 0, memory);
+        } catch (InvalidInputException e) {
+            if (OrtLibrary.hidesLocales() && String.valueOf(e.getMessage()).contains("locale")) {
+                throw new NotShareableException("it needs another locale than the other models");
+            }
+            throw e;
+        }
+    }
+
+    private OnnxModel(Path artifact, int threadCount, int slotCount, long memoryBytes, RequestMemory memory)
+            throws IOException {
+        this.memory = memory;
         try (Arena arena = Arena.ofConfined()) {
             allocator = OrtFunction.GET_DEFAULT_ALLOCATOR.query();
-            sessions = new OnnxSessions(artifact, request, arena);
-            signature = readSignature();
+            sessions = new OnnxSessions(artifact, threadCount, slotCount, memoryBytes, arena);
+            try {
+                signature = readSignature();
+            } catch (RuntimeException | OutOfMemoryError e) {
+                unloadModel();
+                throw e;
+            }
         } catch (InvalidInputException | OperationFailedException e) {
             String advice = String.valueOf(e.getMessage()).contains("External data")
                     ? "; push an archive of the model and its external weights, or deploy their directory"
@@ -50,8 +76,12 @@ final class OnnxModel implements Model {
             throw new InvalidInputException("ONNX Runtime cannot load the artifact: " + cause + advice, e);
         }
         allOutputNames = signature.listOutputNames();
-        memoryMonitor.recordSession();
-        AllocationHook.redirectTensors(OrtLibrary.findEntryPoint(), memoryMonitor);
+    }
+
+    @Override
+    public void unloadModel() {
+        addressesByName.values().forEach(address -> OrtFunction.ALLOCATOR_FREE.call(allocator, address));
+        sessions.releaseSessions();
     }
 
     static void initializeRuntime() {
@@ -63,22 +93,24 @@ final class OnnxModel implements Model {
         long session = sessions.getFirst();
         List<Signature.Entry> inputs = new ArrayList<>();
         for (long index = 0; index < OrtFunction.GET_INPUT_COUNT.query(session); index++) {
+            String name = readName(OrtFunction.GET_INPUT_NAME, index);
             long typeInfo = OrtFunction.GET_INPUT_TYPE_INFO.query(session, index);
-            inputs.add(OnnxTypes.describeInput(readName(OrtFunction.GET_INPUT_NAME, index), typeInfo, false));
+            inputs.add(OnnxTypes.readTypeInfo(typeInfo, type -> OnnxTypes.describeInput(name, type, false)));
         }
         for (long index = 0; index < OrtFunction.GET_OVERRIDABLE_INITIALIZER_COUNT.query(session); index++) {
             String name = readName(OrtFunction.GET_OVERRIDABLE_INITIALIZER_NAME, index);
             long typeInfo = OrtFunction.GET_OVERRIDABLE_INITIALIZER_TYPE_INFO.query(session, index);
             try {
-                inputs.add(OnnxTypes.describeInput(name, typeInfo, true));
+                inputs.add(OnnxTypes.readTypeInfo(typeInfo, type -> OnnxTypes.describeInput(name, type, true)));
             } catch (InvalidInputException expected) {
                 // The protocol cannot carry its type, so its default always applies.
             }
         }
         List<Signature.Entry> outputs = new ArrayList<>();
         for (long index = 0; index < OrtFunction.GET_OUTPUT_COUNT.query(session); index++) {
+            String name = readName(OrtFunction.GET_OUTPUT_NAME, index);
             long typeInfo = OrtFunction.GET_OUTPUT_TYPE_INFO.query(session, index);
-            outputs.add(OnnxTypes.describeOutput(readName(OrtFunction.GET_OUTPUT_NAME, index), typeInfo));
+            outputs.add(OnnxTypes.readTypeInfo(typeInfo, type -> OnnxTypes.describeOutput(name, type)));
         }
         return new Signature("onnx_onnxv1", inputs, outputs);
     }
@@ -86,7 +118,9 @@ final class OnnxModel implements Model {
     private String readName(OrtFunction getter, long index) {
         long address = getter.query(sessions.getFirst(), index, allocator);
         String name = OrtLibrary.readText(address);
-        addressesByName.put(name, address);
+        if (addressesByName.putIfAbsent(name, address) != null) {
+            OrtFunction.ALLOCATOR_FREE.call(allocator, address);
+        }
         return name;
     }
 
@@ -109,12 +143,16 @@ final class OnnxModel implements Model {
     public void runInference(TensorBatch request, RequestControl control, OutputSink sink) {
         List<Tensor> inputs = request.tensors();
         List<String> outputNames = request.outputNames().isEmpty() ? allOutputNames : request.outputNames();
-        ThreadState thread = threadStates.get();
+        long inputBytes = 0;
+        for (int index = 0; index < inputs.size(); index++) {
+            inputBytes += inputs.get(index).getByteCount();
+        }
+        ThreadState thread = THREAD_STATES.get();
         thread.clearStop();
         control.setCancelHandler(thread);
         long session = sessions.acquireSession();
         // The registration outlives the outputs, so that no other request is stopped for their memory.
-        try (MemoryMonitor.Registration registration = memoryMonitor.registerRequest(control.getThreadId(), thread);
+        try (RequestMemory.Registration registration = memory.registerRequest(control, inputBytes, thread);
                 Arena arena = Arena.ofConfined();
                 OnnxValues values = new OnnxValues(arena, allocator, thread.scratch)) {
             // The names of the inputs and of the outputs, and then their values.
@@ -156,7 +194,7 @@ final class OnnxModel implements Model {
         return Objects.requireNonNull(addressesByName.get(name), name);
     }
 
-    private void runSession(MemoryMonitor.Registration registration, long... arguments) {
+    private void runSession(RequestMemory.Registration registration, long... arguments) {
         try {
             OrtFunction.RUN.call(arguments);
         } catch (InvalidInputException | OperationFailedException e) {

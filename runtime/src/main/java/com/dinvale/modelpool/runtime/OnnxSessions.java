@@ -1,8 +1,6 @@
 package com.dinvale.modelpool.runtime;
 
 import com.dinvale.modelpool.api.InvalidInputException;
-import com.dinvale.modelpool.api.format.ByteSource;
-import com.dinvale.modelpool.api.format.FileType;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
@@ -19,24 +17,22 @@ final class OnnxSessions {
     /** {@code ORT_LOGGING_LEVEL_FATAL}, because errors can quote input values. */
     private static final int LOG_LEVEL = 4;
 
+    private static long environment;
+
     private final List<Long> sessions = new ArrayList<>();
     private final List<Integer> helperThreadIds = new ArrayList<>();
     private final int[] requestCounts;
 
-    OnnxSessions(Path artifact, LoadRequest request, Arena arena) throws IOException {
-        int threadCount = Math.min(request.threadCount(), request.slotCount());
+    OnnxSessions(Path artifact, int threadCount, int slotCount, long memoryBytes, Arena arena) throws IOException {
         long options = createOptions(threadCount, arena);
-        if (FileType.detectType(ByteSource.ofFile(artifact)) == FileType.ORT) {
-            // ONNX Runtime would go by the file's extension.
-            OrtFunction.ADD_SESSION_CONFIG_ENTRY.call(
-                    options,
-                    arena.allocateFrom("session.load_model_format").address(),
-                    arena.allocateFrom("ORT").address());
-        }
-        if (threadCount == 1) {
-            sessions.add(createSession(artifact, options, arena));
-        } else {
-            addThreadedSessions(artifact, options, request.slotCount() / threadCount, request.memoryBytes(), arena);
+        try {
+            if (threadCount == 1) {
+                sessions.add(createSession(artifact, options, arena));
+            } else {
+                addThreadedSessions(artifact, options, slotCount / threadCount, memoryBytes, arena);
+            }
+        } finally {
+            long _ = OrtFunction.RELEASE_SESSION_OPTIONS.invoke(options);
         }
         requestCounts = new int[sessions.size()];
     }
@@ -67,9 +63,12 @@ final class OnnxSessions {
     }
 
     /** Loads the library if need be, and returns the process's one environment. */
-    static long getEnvironment() {
+    static synchronized long getEnvironment() {
+        if (environment != 0) {
+            return environment;
+        }
         try (Arena arena = Arena.ofConfined()) {
-            long environment = OrtFunction.CREATE_ENV.query(
+            environment = OrtFunction.CREATE_ENV.query(
                     LOG_LEVEL, arena.allocateFrom("modelpool").address());
             OrtFunction.DISABLE_TELEMETRY_EVENTS.call(environment);
             return environment;
@@ -107,6 +106,10 @@ final class OnnxSessions {
             OrtLibrary.provideDefaultLocale();
             return OrtFunction.CREATE_SESSION.query(arguments);
         }
+    }
+
+    void releaseSessions() {
+        sessions.forEach(session -> OrtFunction.RELEASE_SESSION.invoke(session));
     }
 
     long getFirst() {

@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /** Maps ONNX's types to the protocol's. */
 final class OnnxTypes {
@@ -74,11 +75,22 @@ final class OnnxTypes {
         }
     }
 
+    /** Returns the result of {@code reader}, and releases {@code typeInfo}. */
+    static <T> T readTypeInfo(long typeInfo, LongFunction<T> reader) {
+        try {
+            return reader.apply(typeInfo);
+        } finally {
+            long _ = OrtFunction.RELEASE_TYPE_INFO.invoke(typeInfo);
+        }
+    }
+
     static Signature.Entry describeInput(String name, long typeInfo, boolean optional) {
         long type = OrtFunction.GET_ONNX_TYPE.query(typeInfo);
         if (type == OPTIONAL) {
             long optionalInfo = OrtFunction.CAST_TO_OPTIONAL_TYPE_INFO.query(typeInfo);
-            return describeInput(name, OrtFunction.GET_OPTIONAL_CONTAINED_TYPE_INFO.query(optionalInfo), true);
+            return readTypeInfo(
+                    OrtFunction.GET_OPTIONAL_CONTAINED_TYPE_INFO.query(optionalInfo),
+                    contained -> describeInput(name, contained, true));
         }
         if (type != TENSOR) {
             throw new InvalidInputException("'" + name + "' is not a tensor, and the protocol carries only tensors");
@@ -97,7 +109,7 @@ final class OnnxTypes {
         if (OrtFunction.GET_ONNX_TYPE.query(typeInfo) == SEQUENCE) {
             long sequenceInfo = OrtFunction.CAST_TO_SEQUENCE_TYPE_INFO.query(typeInfo);
             long elementInfo = OrtFunction.GET_SEQUENCE_ELEMENT_TYPE.query(sequenceInfo);
-            if (OrtFunction.GET_ONNX_TYPE.query(elementInfo) == MAP) {
+            if (readTypeInfo(elementInfo, element -> OrtFunction.GET_ONNX_TYPE.query(element) == MAP)) {
                 return new Signature.Entry(name, DataType.FP32, List.of(-1L, -1L), true, false);
             }
         }

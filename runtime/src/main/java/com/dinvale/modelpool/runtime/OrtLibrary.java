@@ -29,6 +29,8 @@ final class OrtLibrary {
     private static final SymbolLookup LIBRARY = SymbolLookup.libraryLookup(extractLibrary(), Arena.global());
     private static final long API = findApi();
 
+    private static boolean localeProvided;
+
     private OrtLibrary() {}
 
     private static long findApi() {
@@ -60,7 +62,10 @@ final class OrtLibrary {
     }
 
     /** Makes {@link #DEFAULT_LOCALE} an alias of {@code C.UTF-8} in this process, which converts letter case alike. */
-    static void provideDefaultLocale() throws IOException {
+    static synchronized void provideDefaultLocale() throws IOException {
+        if (localeProvided) {
+            return;
+        }
         Path directory = Files.createDirectories(Path.of("locales").toAbsolutePath());
         Path target = Path.of("/usr/lib/locale/C.utf8");
         try {
@@ -77,6 +82,12 @@ final class OrtLibrary {
                     arena.allocateFrom(directory.toString()).address(),
                     1);
         }
+        localeProvided = true;
+    }
+
+    /** Returns whether the alias hides the host's other locales. */
+    static synchronized boolean hidesLocales() {
+        return localeProvided;
     }
 
     static MemorySegment findFunction(int index) {

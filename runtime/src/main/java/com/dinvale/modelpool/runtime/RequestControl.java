@@ -19,7 +19,7 @@ final class RequestControl {
     private @Nullable Consumer<Boolean> suspensionHandler;
     private @Nullable Runnable splitHandler;
     private boolean begun;
-    private boolean suspended;
+    private volatile boolean suspended;
     private boolean timed;
     private long startCpuNanos;
     private long timerNanos;
@@ -138,6 +138,13 @@ final class RequestControl {
     void throwIfCancelled() {
         if (cancelled) {
             throw new CancellationException("the request was cancelled");
+        }
+    }
+
+    /** Called where the request's thread holds no lock that another model may need. */
+    void waitWhileSuspended() {
+        while (suspended && !cancelled) {
+            LockSupport.park();
         }
     }
 

@@ -6,14 +6,15 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 
 /** Serves the batches that the worker sends to one thread, and is confined to that thread except for a split. */
 final class RequestLoop {
     private final ModelChannel channel;
     private final RequestControl control;
     private final RequestMeter meter;
-    private final Supplier<BatchRunner> runnerSupplier;
+    private final IntFunction<BatchRunner> runners;
+    private final SharedModels sharedModels;
     private final List<BatchMember> members = new ArrayList<>();
 
     /** The request of the batch that has started last, or -1. This and the next two are guarded by the control's lock. */
@@ -24,34 +25,51 @@ final class RequestLoop {
 
     private long startEvictionCount;
     private boolean joins;
+    private int modelId;
+    private long batchCount;
 
-    /** {@code runnerSupplier} is called only once a batch has arrived. */
+    /** {@code runners} takes a model's id, and is called only once a batch has arrived. */
     RequestLoop(
-            ModelChannel channel, RequestControl control, RequestMeter meter, Supplier<BatchRunner> runnerSupplier) {
+            ModelChannel channel,
+            RequestControl control,
+            RequestMeter meter,
+            IntFunction<BatchRunner> runners,
+            SharedModels sharedModels) {
         this.channel = channel;
         this.control = control;
         this.meter = meter;
-        this.runnerSupplier = runnerSupplier;
+        this.runners = runners;
+        this.sharedModels = sharedModels;
         control.setSplitHandler(this::splitBatch);
     }
 
     /** Ends with an {@link IOException} when the worker closes the connection. */
     void serveBatches() throws IOException {
-        for (long number = 1; ; number++) {
-            serveBatch(number);
+        while (true) {
+            serveFrame();
         }
     }
 
-    private void serveBatch(long number) throws IOException {
-        ByteBuffer body;
+    private void serveFrame() throws IOException {
+        ModelChannel.Frame frame;
         try {
-            body = channel.readFrame().body();
+            frame = channel.readFrame();
         } catch (OutOfMemoryError e) {
+            batchCount++;
             channel.setReply(ModelProtocol.BATCH_TOO_LARGE, new byte[0]);
             channel.sendReply();
             return;
         }
-        BatchRunner runner = runnerSupplier.get();
+        if (frame.kind() == ModelProtocol.REQUEST) {
+            serveBatch(++batchCount, frame.body());
+        } else {
+            sharedModels.serveFrame(channel, frame, control.getThreadId());
+        }
+    }
+
+    private void serveBatch(long number, ByteBuffer body) throws IOException {
+        modelId = body.getInt();
+        BatchRunner runner = runners.apply(modelId);
         meter.startBatch(runner.getModel().getSuspension());
         control.beginRequest(
                 number, body.getInt(), runner.getModel().getSuspension() != ModelProtocol.Suspension.SIGNAL);
@@ -92,7 +110,7 @@ final class RequestLoop {
             return;
         }
         split = true;
-        BatchRunner runner = runnerSupplier.get();
+        BatchRunner runner = runners.apply(modelId);
         runner.exitIfArchiveChanged();
         // The frame of an error does not exist yet, and a result that an eviction makes suspect must be computed again.
         int finishedCount = 0;

@@ -49,8 +49,9 @@ final class SpareWarmUp {
         List<Tensor> inputs = List.of(Tensor.createBytes("input", new byte[100]));
         int inputBytes = TensorBatch.getEncodedSize(inputs);
         ByteBuffer request = ByteBuffer.allocateDirect(BUFFER_BYTES)
-                .putInt(4 * Integer.BYTES + inputBytes)
+                .putInt(5 * Integer.BYTES + inputBytes)
                 .put(ModelProtocol.REQUEST)
+                .putInt(ModelProtocol.SOLE_MODEL_ID)
                 .putInt(1)
                 .putInt(0)
                 .putInt(1)

@@ -8,22 +8,23 @@ import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 
 /** A model with a chosen size, load time and compute time. It answers with the SHA-256 of its header and the input. */
 final class SyntheticModel implements Model {
     private static final int MAX_HEADER_BYTES = 1 << 20;
-    private static final int REGION_BYTES = 1 << 30;
+    /** A smaller artifact is copied, because a process may have only 65,530 mappings. */
+    private static final int MIN_MAPPED_BYTES = 4 << 20;
+
     private static final int WARM_UP_INPUT_BYTES = 8 << 10;
     private static final Signature SIGNATURE = new Signature(
             "synthetic",
@@ -35,29 +36,44 @@ final class SyntheticModel implements Model {
 
     private final SyntheticHeader header;
 
-    /** Keeps the artifact mapped. One {@link MemorySegment} would do, but its first use generates classes for 10 ms. */
-    private final List<MappedByteBuffer> regions = new ArrayList<>();
+    private final Arena arena = Arena.ofShared();
 
-    /** Makes the artifact, and {@code memoryBytes} in all, resident for the life of the process. */
+    /** Makes the artifact, and {@code memoryBytes} in all, resident until the model is unloaded. */
     SyntheticModel(Path artifact, long memoryBytes) throws IOException {
-        long sizeBytes;
         try (FileChannel file = FileChannel.open(artifact)) {
-            sizeBytes = file.size();
-            byte[] headerLine = readFirstLine(mapRegion(file, 0, MAX_HEADER_BYTES));
+            MemorySegment contents = loadContents(file);
+            byte[] headerLine = readFirstLine(contents.asSlice(0, Math.min(MAX_HEADER_BYTES, contents.byteSize()))
+                    .asByteBuffer());
             headerDigest.update(headerLine);
             header = SyntheticHeader.parseHeader(headerLine);
-            for (long offset = 0; offset < sizeBytes; offset += REGION_BYTES) {
-                regions.add(mapRegion(file, offset, REGION_BYTES).load());
+            if (memoryBytes > contents.byteSize()) {
+                // Allocation writes zeros, which makes every page resident.
+                arena.allocate(memoryBytes - contents.byteSize());
             }
-        }
-        if (memoryBytes > sizeBytes) {
-            // Allocation writes zeros, which makes every page resident.
-            Arena.global().allocate(memoryBytes - sizeBytes);
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            arena.close();
+            throw e;
         }
     }
 
-    private static MappedByteBuffer mapRegion(FileChannel file, long offset, int maxBytes) throws IOException {
-        return file.map(FileChannel.MapMode.READ_ONLY, offset, Math.min(maxBytes, file.size() - offset));
+    private MemorySegment loadContents(FileChannel file) throws IOException {
+        if (file.size() >= MIN_MAPPED_BYTES) {
+            MemorySegment mapping = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+            mapping.load();
+            return mapping;
+        }
+        MemorySegment copy = arena.allocate(file.size());
+        for (ByteBuffer target = copy.asByteBuffer(); target.hasRemaining(); ) {
+            if (file.read(target) < 0) {
+                throw new EOFException("the artifact has fewer than " + copy.byteSize() + " bytes");
+            }
+        }
+        return copy;
+    }
+
+    @Override
+    public void unloadModel() {
+        arena.close();
     }
 
     private static byte[] readFirstLine(ByteBuffer start) {
@@ -123,6 +139,7 @@ final class SyntheticModel implements Model {
 
     private static void spinUntil(long endNanos, RequestControl control) {
         while (System.nanoTime() - endNanos < 0) {
+            control.waitWhileSuspended();
             control.throwIfCancelled();
         }
     }

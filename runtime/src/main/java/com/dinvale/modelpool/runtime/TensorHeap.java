@@ -76,6 +76,11 @@ final class TensorHeap {
                 : (length - heldUnits.get(start, start + length).cardinality()) * UNIT_BYTES;
     }
 
+    /** Returns the size of the block for a tensor of {@code byteCount} bytes. */
+    static long getBlockBytes(long byteCount) {
+        return Math.ceilDiv(byteCount, UNIT_BYTES) * UNIT_BYTES;
+    }
+
     private int countUnits(long byteCount) {
         return (int) Math.min(Math.ceilDiv(byteCount, UNIT_BYTES), unitCount + 1L);
     }

@@ -23,6 +23,9 @@ final class ThreadCounters {
     private static final int MAJFLT_OFFSET = 72;
     private static final int NVCSW_OFFSET = 128;
 
+    /** Among the fields of {@code /proc/PID/stat} that follow the thread's name. */
+    private static final int STAT_MINFLT_INDEX = 7;
+
     private static final ThreadLocal<ThreadCounters> INSTANCES = ThreadLocal.withInitial(ThreadCounters::new);
 
     private final ByteBuffer result = ByteBuffer.allocateDirect(RUSAGE_BYTES).order(ByteOrder.nativeOrder());
@@ -53,6 +56,14 @@ final class ThreadCounters {
     long countPageFaults() {
         Libc.callFunction(GETRUSAGE, RUSAGE_THREAD, address, 0, 0);
         return result.getLong(MINFLT_OFFSET) + result.getLong(MAJFLT_OFFSET);
+    }
+
+    /** As {@link #countPageFaults}, for any thread of this process, without the major faults; 0 if it has exited. */
+    static long readPageFaults(int threadId) {
+        String stat = ProcessTree.readFile(threadId, "task/" + threadId + "/stat");
+        return stat.isEmpty()
+                ? 0
+                : Long.parseLong(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[STAT_MINFLT_INDEX]);
     }
 
     /** Returns how often the calling thread has blocked. */

@@ -9,7 +9,7 @@ import com.dinvale.modelpool.artifact.transfer.WorkerArtifacts;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.worker.process.ArtifactImage;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
-import com.dinvale.modelpool.worker.process.ModelProcess;
+import com.dinvale.modelpool.worker.process.HostedInstance;
 import com.dinvale.modelpool.worker.process.ModelProcesses;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
@@ -65,8 +65,8 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
         AtomicReference<@Nullable ArtifactLease> lease =
                 new AtomicReference<>(fetchDeferred ? null : artifacts.acquire(artifact, model.getPriority()));
         processes.keepSpare(model);
-        ModelProcess process =
-                processes.createProcess(model, replicaClass != ReplicaClass.STANDBY, events, new ArtifactImage() {
+        HostedInstance process =
+                processes.createInstance(model, replicaClass != ReplicaClass.STANDBY, events, new ArtifactImage() {
                     @Override
                     public CompletableFuture<VerifiedImage> loadImage() {
                         ArtifactLease acquired = Objects.requireNonNullElseGet(

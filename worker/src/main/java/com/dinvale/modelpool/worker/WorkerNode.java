@@ -141,6 +141,7 @@ public final class WorkerNode implements RunningNode {
                 .setAllowsProcessRuntime(settings.allowsProcessRuntime())
                 .setAllowsPythonRuntime(settings.allowsProcessRuntime())
                 .setMaxModels(settings.maxModels())
+                .setMaxSharedReplicas(ModelProcesses.MAX_SHARED_REPLICAS)
                 .build();
         LeaderSession session = new LeaderSession();
         core = new WorkerCore<>(

@@ -31,8 +31,8 @@ import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.worker.process.ArtifactImage;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
+import com.dinvale.modelpool.worker.process.HostedInstance;
 import com.dinvale.modelpool.worker.process.ModelCommand;
-import com.dinvale.modelpool.worker.process.ModelProcess;
 import com.dinvale.modelpool.worker.process.ModelProcesses;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -77,7 +77,7 @@ final class WorkerFixture implements AutoCloseable {
     private final Map<Long, Runnable> redispatches = new HashMap<>();
     private final Policy.Builder policy = Policy.newBuilder();
     private long sequence;
-    private ModelProcess lastProcess;
+    private HostedInstance lastProcess;
 
     WorkerFixture(Path directory, int slotCount) {
         this(directory, slotCount, CpuIsolation.Mode.NICE, List.of(), null);
@@ -108,6 +108,7 @@ final class WorkerFixture implements AutoCloseable {
                 .setSlotCount(slotCount)
                 .setMemoryBytes(64L << 30)
                 .setMaxModels(1000)
+                .setMaxSharedReplicas(ModelProcesses.MAX_SHARED_REPLICAS)
                 .setAllowsProcessRuntime(true)
                 .build();
         WorkerCore.LeaderOutput leader = (WorkerReport report) -> {
@@ -119,7 +120,7 @@ final class WorkerFixture implements AutoCloseable {
                 spec,
                 loop,
                 (model, artifact, replicaClass, events) -> {
-                    lastProcess = processes.createProcess(model, true, events, createImage(artifact));
+                    lastProcess = processes.createInstance(model, true, events, createImage(artifact));
                     return lastProcess;
                 },
                 GatewaySession.PAYLOADS,
@@ -260,6 +261,11 @@ final class WorkerFixture implements AutoCloseable {
     boolean isReady(String name) {
         return loop.callAndWait(core::listReplicas).stream()
                 .anyMatch(replica -> replica.getModel().equals(name) && replica.getState() == ReplicaState.READY);
+    }
+
+    boolean isShared(String name) {
+        return loop.callAndWait(core::listReplicas).stream()
+                .anyMatch(replica -> replica.getModel().equals(name) && replica.getShared());
     }
 
     long getPeakMemoryBytes(String name) {

@@ -654,7 +654,7 @@ final class Residency<P> {
                                 && !hasRoomForInstance(this, 0)
                                 && outdated.stream().noneMatch(other -> other.instance.isReloading()))
                         .setQuarantined(quarantined)
-                        .setStarting(state == ReplicaState.FETCHING && !processRunning && !postponed.contains(this));
+                        .setStarting(state == ReplicaState.FETCHING && !processRunning && !isShared());
             }
             return (loadNanos > 0 ? status.setSignature(signature) : status).build();
         }

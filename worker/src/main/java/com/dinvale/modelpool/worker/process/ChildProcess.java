@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.worker.process;
 
+import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaCrash;
@@ -35,6 +36,13 @@ final class ChildProcess {
     /** The last field of {@code /proc/PID/stat} is the status for {@code waitpid}. */
     private static final String CRASH_STAT_SUFFIX = " " + (JVM_CRASH_STATUS << Byte.SIZE) + "\n";
 
+    /** A closed connection usually means an exit, whose status is worth this wait. */
+    static final long EXIT_STATUS_TIMEOUT_NANOS = 50_000_000;
+
+    static final String JVM_CRASH = "the model process exited with status " + JVM_CRASH_STATUS;
+    static final String DISCONNECTED = "the model process closed its connection";
+    static final String STOPPED = "the model process is stopped by a signal";
+
     private static final int BULK_OOM_SCORE = 1000;
 
     /** The kernel adds a process's share of the memory in thousandths, which for one model is at most 750. */
@@ -56,7 +64,7 @@ final class ChildProcess {
 
     private final ProgramPeak programPeak = new ProgramPeak();
 
-    /** Has no name while the process is a spare. */
+    /** Has no name while the process is a spare, or if it is shared. */
     private volatile ModelPolicy model = ModelPolicy.getDefaultInstance();
 
     private Runnable spawnListener = () -> {};
@@ -157,7 +165,8 @@ final class ChildProcess {
                         ReplicaFailure.Kind.MEMORY_EXCEEDED,
                         ReplicaCrash.Cause.EXIT,
                         ReplicaMemory.describeExcess(
-                                hasProgram ? "the program" : "the model process", model.getMemoryBytes()));
+                                hasProgram ? "the program" : "the model process",
+                                ProcessSharing.getMemoryLimitBytes(model)));
             case ModelProtocol.STOPPED_STATUS ->
                 listener.onExit(
                         ReplicaFailure.Kind.HUNG, ReplicaCrash.Cause.EXTERNAL, "the program is stopped by a signal");

@@ -24,8 +24,13 @@ final class LoadReservations {
         /** Returns how much the replica may still add to what it has resident. */
         long getUnusedBytes();
 
-        boolean isLoading();
+        default boolean isLoading() {
+            return false;
+        }
+    }
 
+    /** The memory of a replica that has yet to load. */
+    interface Load extends Reservation {
         long getLoadPeakBytes();
 
         /** Offers {@code unreservedBytes} of the {@code freeBytes} that nothing has resident. */
@@ -43,7 +48,7 @@ final class LoadReservations {
     private final LongSupplier availableMemory;
     private final List<Reclaimable> reclaimables = new ArrayList<>();
     private final List<Reservation> granted = new ArrayList<>();
-    private final Map<Reservation, Waiting> waiting = new LinkedHashMap<>();
+    private final Map<Load, Waiting> waiting = new LinkedHashMap<>();
 
     LoadReservations(LongSupplier availableMemory) {
         this.availableMemory = availableMemory;
@@ -67,9 +72,14 @@ final class LoadReservations {
     }
 
     /** {@code startAction} follows the grant, which may be during this call. */
-    void requestLoad(Reservation reservation, Priority priority, Runnable startAction) {
+    void requestLoad(Load reservation, Priority priority, Runnable startAction) {
         waiting.put(reservation, new Waiting(priority, startAction));
         grantWaitingLoads();
+    }
+
+    /** Adds memory that does not wait for a grant. */
+    void addReservation(Reservation reservation) {
+        granted.add(reservation);
     }
 
     /** The replica's process has exited, or will not start. */
@@ -82,10 +92,10 @@ final class LoadReservations {
     /** Must follow the end of a load. No load overtakes an earlier one of its priority, or one of a higher priority. */
     void grantWaitingLoads() {
         while (!waiting.isEmpty()) {
-            Map.Entry<Reservation, Waiting> next = waiting.entrySet().stream()
+            Map.Entry<Load, Waiting> next = waiting.entrySet().stream()
                     .min(Comparator.comparingInt(entry -> PRIORITY_ORDER.indexOf(entry.getValue().priority)))
                     .orElseThrow();
-            Reservation reservation = next.getKey();
+            Load reservation = next.getKey();
             Runnable startAction = next.getValue().startAction;
             long freeBytes = availableMemory.getAsLong() - BUFFER_BYTES;
             long unreservedBytes = freeBytes - sumUnusedBytes();

@@ -53,8 +53,6 @@ public final class ModelCommand {
             "-Xlog:disable",
             "-Xms4m",
             "-Xmn1m",
-            // Tensors are never on the heap, which therefore fits the runtime's headroom.
-            "-Xmx32m",
             "-XX:MaxDirectMemorySize=1g");
 
     /** glibc would raise this up to 32 MiB, and keep twice that free in each arena, where it cannot be released. */
@@ -89,6 +87,12 @@ public final class ModelCommand {
      */
     private static final List<String> SUPERVISOR_OPTIONS =
             List.of("-XX:Tier3InvocationThreshold=2", "-XX:Tier0InvokeNotifyFreqLog=0", "-Xms8m", "-Xmn4m");
+
+    /** Tensors are never on the heap, which therefore fits the runtime's headroom. */
+    private static final String MAX_HEAP = "-Xmx32m";
+
+    /** Any process without a program may become a shared one, whose replicas each keep a few KiB on the heap. */
+    private static final String MAX_SHARED_HEAP = "-Xmx512m";
 
     private final Path workingDirectory;
     private final int slotCount;
@@ -133,6 +137,7 @@ public final class ModelCommand {
         List<String> command = new ArrayList<>(listWrappers(runtime));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JVM_OPTIONS);
+        command.add(kind.hasProgram() ? MAX_HEAP : MAX_SHARED_HEAP);
         command.addAll(runtime == ModelRuntime.SYNTHETIC ? SYNTHETIC_OPTIONS : C2_OPTIONS);
         command.addAll(kind.hasProgram() ? SUPERVISOR_OPTIONS : List.of());
         if (cacheDirectory != null && Files.exists(getCacheFile(cacheDirectory))) {

@@ -101,11 +101,12 @@ final class ModelConnection implements EpollIoHandle {
     }
 
     /** Sends a batch, without taking ownership of {@code inputs}. */
-    void writeBatch(int slotCount, boolean joins, List<RequestInput> inputs) {
+    void writeBatch(int modelId, int slotCount, boolean joins, List<RequestInput> inputs) {
         ByteBuffer frame = owner.writeBuffer
                 .clear()
                 .putInt(0)
                 .put(ModelProtocol.REQUEST)
+                .putInt(modelId)
                 .putInt(slotCount)
                 .putInt(joins ? 1 : 0)
                 .putInt(inputs.size());

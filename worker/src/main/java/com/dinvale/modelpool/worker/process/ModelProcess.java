@@ -3,6 +3,7 @@ package com.dinvale.modelpool.worker.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.ExecutionShape;
+import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.proto.InputChecksum;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ReplicaCrash;
@@ -19,7 +20,6 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -32,9 +32,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Takes one replica's process from its start to its exit. Confined to the worker's loop. */
-public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelConnection.Listener {
-    /** A closed connection usually means an exit, whose status is worth this wait. */
-    private static final long EXIT_STATUS_TIMEOUT_NANOS = 50_000_000;
+public final class ModelProcess implements HostedInstance, ModelConnection.Listener {
+    static final String CHANGED_ARTIFACT = "the cached artifact was opened for writing during the load";
 
     private static final ProcessLimits LIMITS = ProcessLimits.DEFAULT;
     private static final Logger LOG = LoggerFactory.getLogger(ModelProcess.class);
@@ -68,8 +67,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private @Nullable ModelConnection control;
     private @Nullable VerifiedImage artifact;
     private @Nullable RequestRunner runner;
-    private boolean acceptsAnyRowCount;
-    private final BatchRule batchRule = new BatchRule();
+    private @Nullable ServedModel served;
+    private final FetchWatchdog fetchWatchdog;
     private final long createdNanos;
     /** The least {@code memory} with which the archive may be unpacked. */
     private long minMemoryBytes;
@@ -82,9 +81,6 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     /** What the process has last said about a failure that may follow. */
     private String failureDetail = "";
 
-    private long artifactProgress;
-    private long stalledNanos;
-
     ModelProcess(
             ProcessContext context,
             ChildProcess child,
@@ -95,7 +91,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         this.model = model;
         this.events = events;
         this.image = image;
-        memoryBytes = model.getMemoryBytes();
+        memoryBytes = ProcessSharing.getMemoryLimitBytes(model);
+        fetchWatchdog = new FetchWatchdog(image, context.loadTimeout());
         threadCount = ExecutionShape.fromPolicy(model).threadCount();
         memory = new ReplicaMemory(model, image.getSizeBytes());
         createdNanos = context.loop().getNanos();
@@ -105,7 +102,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         loadTimeout = progressClock.createTimeout(context.loadTimeout().toNanos(), threadId -> true);
     }
 
-    /** Completes on the loop once the process has exited, or was stopped before it started. */
+    @Override
     public CompletableFuture<@Nullable Void> getExit() {
         return exit;
     }
@@ -298,27 +295,16 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
                 getAgeMillis(handOverNanos));
         image.releaseImage();
         context.loop().execute(context.reservations()::grantWaitingLoads);
-        runner = new RequestRunner(
-                context,
-                connection,
-                threads,
-                child.createThrottle(helperThreadIds),
-                memory,
-                suspension,
-                progressClock,
-                batchRule);
-        acceptsAnyRowCount = signature.acceptsAnyRowCount();
-        applyModel();
+        runner = new RequestRunner(context, connection, threads, child.createThrottle(helperThreadIds), progressClock);
+        served = new ServedModel(ModelProtocol.SOLE_MODEL_ID, suspension, memoryBytes, signature.acceptsAnyRowCount());
+        served.applyPolicy(model);
         child.setPriority(model.getPriority(), CpuRank.selectServingRank(model.getPriority()));
         context.affinityUpdater().run();
         events.onReady(SignatureConverter.convertSignature(signature), warmUpNanos);
     }
 
-    private void applyModel() {
-        // A model with a fixed first dimension takes no joined request, whatever the policy declares.
-        batchRule.setMaxRowCount(
-                acceptsAnyRowCount ? ExecutionShape.fromPolicy(model).maxBatchSize() : 1);
-        getRunner().setDeadlineNanos(model.getDeadlineNanos());
+    private ServedModel getServed() {
+        return Objects.requireNonNull(served, "the model is not loaded");
     }
 
     private long getAgeMillis(long nanos) {
@@ -331,7 +317,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
 
     @Override
     public Execution execute(BitSet slotIndexes, List<ByteBuf> inputs, Completion<ByteBuf> completion) {
-        return getRunner().execute(slotIndexes, inputs, completion);
+        return getRunner().execute(getServed(), slotIndexes, inputs, completion);
     }
 
     @Override
@@ -341,13 +327,12 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
 
     @Override
     public int getMaxBatchSize() {
-        // Only beside a detached request can an input be rejected, after which the indexes of a split would be wrong.
-        return needsIdleSlots() && !batchRule.joinsRequests() ? 1 : batchRule.getMaxBatchSize();
+        return served == null ? 1 : served.getMaxBatchSize(needsIdleSlots());
     }
 
     @Override
     public boolean canJoin(ByteBuf first, ByteBuf other, int batchSize) {
-        return batchRule.canJoin(first, other, batchSize);
+        return getServed().batchRule.canJoin(first, other, batchSize);
     }
 
     @Override
@@ -359,16 +344,13 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     /** A process that is exiting answers no probe, so gateways would hedge the request that has crashed it. */
     private void checkCrash() {
         if (state == State.READY && child.hasCrashed()) {
-            reportFailure(
-                    ReplicaFailure.Kind.CRASHED,
-                    ReplicaCrash.Cause.FATAL_SIGNAL,
-                    "the model process exited with status 1");
+            reportFailure(ReplicaFailure.Kind.CRASHED, ReplicaCrash.Cause.FATAL_SIGNAL, ChildProcess.JVM_CRASH);
         }
     }
 
     @Override
     public boolean needsIdleSlots() {
-        return runner != null && runner.needsIdleSlots();
+        return runner != null && runner.hasDetachedRequest(getServed());
     }
 
     @Override
@@ -381,7 +363,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         boolean changed = next.getPriority() != model.getPriority();
         model = next;
         if (state == State.READY) {
-            applyModel();
+            getServed().applyPolicy(model);
             if (changed) {
                 child.setPriority(model.getPriority(), CpuRank.selectServingRank(model.getPriority()));
             }
@@ -438,8 +420,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
             checkCrash();
             context.loop()
                     .schedule(
-                            EXIT_STATUS_TIMEOUT_NANOS,
-                            () -> reportFailure(getCrashKind(), "the model process closed its connection"));
+                            ChildProcess.EXIT_STATUS_TIMEOUT_NANOS,
+                            () -> reportFailure(getCrashKind(), ChildProcess.DISCONNECTED));
         }
     }
 
@@ -447,7 +429,10 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     void checkHealth(long elapsedNanos) {
         progressClock.beginTick(elapsedNanos);
         if (state == State.STARTING && artifact == null) {
-            checkArtifactProgress(elapsedNanos);
+            String failure = fetchWatchdog.checkProgress(elapsedNanos);
+            if (failure != null) {
+                reportFailure(ReplicaFailure.Kind.FETCH_FAILED, failure);
+            }
         }
         if (state == State.STOPPED || (runner != null && runner.isProcessSuspended())) {
             stoppedNanos = 0;
@@ -463,7 +448,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         stoppedNanos = ProcessTree.isStopped(status) ? stoppedNanos + elapsedNanos : 0;
         String cause = runner == null ? null : runner.checkRequests();
         if (stoppedNanos > LIMITS.stoppedTimeoutNanos()) {
-            cause = "the model process is stopped by a signal";
+            cause = ChildProcess.STOPPED;
         } else if (runner == null && artifact != null && loadTimeout.countTick(LIMITS.loadTimeoutFactor())) {
             cause = addDetail("the load has not finished within --load-timeout of "
                     + context.loadTimeout().toSeconds() + " s");
@@ -478,24 +463,9 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         boolean changed = state == State.LOADING
                 && !Objects.requireNonNull(artifact).unchanged().getAsBoolean();
         if (changed) {
-            events.onFailed(
-                    ReplicaFailure.Kind.FETCH_FAILED, "the cached artifact was opened for writing during the load");
+            events.onFailed(ReplicaFailure.Kind.FETCH_FAILED, CHANGED_ARTIFACT);
         }
         return changed;
-    }
-
-    /** The timeouts of a fetch run on the thread that a stalled disk blocks. */
-    private void checkArtifactProgress(long elapsedNanos) {
-        long progress = image.sampleProgress();
-        stalledNanos = progress == artifactProgress ? stalledNanos + elapsedNanos : 0;
-        artifactProgress = progress;
-        if (stalledNanos
-                > Math.min(LIMITS.stalledTimeoutNanos(), context.loadTimeout().toNanos())) {
-            reportFailure(
-                    ReplicaFailure.Kind.FETCH_FAILED,
-                    "the artifact cache has made no progress for "
-                            + Duration.ofNanos(stalledNanos).toSeconds() + " s; its disk may be stalled");
-        }
     }
 
     private void reportExcessMemory() {

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.artifact.transfer.WorkerArtifacts;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The model processes of one worker, and the Unix socket to which they connect. Confined to the worker's loop. */
 public final class ModelProcesses implements AutoCloseable {
+    /** The replicas for which a shared process's heap and mappings suffice. */
+    public static final int MAX_SHARED_REPLICAS = 50_000;
+
     private final NodeLoop loop;
     private final ModelCommand command;
     private final CpuIsolation isolation;
@@ -39,6 +43,7 @@ public final class ModelProcesses implements AutoCloseable {
     private final Map<Long, ModelProcess> processesByLaunchId = new LinkedHashMap<>();
     private final IdleTimeWait idleWait;
     private final SpareProcesses spares;
+    private final SharedProcesses shared;
     private final ModelSocket listener;
     private final int directoryDescriptor;
     private final PauseAwareClock watchdogClock;
@@ -93,6 +98,8 @@ public final class ModelProcesses implements AutoCloseable {
                 () -> nextLaunchId++,
                 () -> processesByLaunchId.values().stream().anyMatch(ModelProcess::isLoading));
         context.reservations().addReclaimable(spares);
+        shared = new SharedProcesses(context, spares, () -> nextLaunchId++);
+        context.reservations().addReclaimable(shared);
         launcher.execute(Linux::disableTimerSlack);
         // A socket's path is limited to 107 bytes, which a data directory may exceed.
         listener = listen("/proc/self/fd/" + directoryDescriptor + "/" + ModelProtocol.SOCKET_NAME);
@@ -104,6 +111,7 @@ public final class ModelProcesses implements AutoCloseable {
     /** Runs one tick of the watchdog, which counts as {@code elapsedNanos}. */
     public void checkProcesses(long elapsedNanos) {
         List.copyOf(processesByLaunchId.values()).forEach(process -> process.checkHealth(elapsedNanos));
+        shared.checkHealth(elapsedNanos);
         context.reservations().grantWaitingLoads();
         spares.replaceSpares();
     }
@@ -142,7 +150,8 @@ public final class ModelProcesses implements AutoCloseable {
     }
 
     private ModelConnection.@Nullable Listener findProcess(long launchId) {
-        ModelProcess process = processesByLaunchId.get(launchId);
+        ModelConnection.Listener process = processesByLaunchId.get(launchId);
+        process = process != null ? process : shared.findProcess(launchId);
         return process != null ? process : spares.findSpare(launchId);
     }
 
@@ -157,7 +166,15 @@ public final class ModelProcesses implements AutoCloseable {
         }
     }
 
-    /** Returns a replica whose load has not been started. If it is {@code urgent}, it takes the spare process of its kind. */
+    /** Returns a replica whose load has not been started, in the kind of process that its {@code isolation} names. */
+    public HostedInstance createInstance(
+            ModelPolicy model, boolean urgent, ReplicaHost.Events events, ArtifactImage image) {
+        return model.getIsolation() == Isolation.ISOLATION_SHARED
+                ? new SharedReplica(context, shared, model, events, image)
+                : createProcess(model, urgent, events, image);
+    }
+
+    /** Returns a replica with a process of its own. If it is {@code urgent}, it takes the spare process of its kind. */
     public ModelProcess createProcess(
             ModelPolicy model, boolean urgent, ReplicaHost.Events events, ArtifactImage image) {
         SpareProcess spare = urgent ? spares.takeSpare(model) : null;
@@ -188,6 +205,7 @@ public final class ModelProcesses implements AutoCloseable {
                 loaderSlots.or(process.getExclusiveSlots());
             }
         }
+        shared.listProcesses().forEach(process -> process.bindThreads(sharedSlots));
         spares.listChildren().forEach(spare -> spare.bindThreads(sharedSlots, Set.of(), () -> {}));
         boolean hasExclusiveSlots = sharedSlots.cardinality() < command.getSlotCount();
         launcher.execute(() -> {
@@ -201,6 +219,7 @@ public final class ModelProcesses implements AutoCloseable {
     public void close() {
         watchdog.cancel();
         spares.close();
+        shared.listProcesses().forEach(SharedProcess::stopProcess);
         List.copyOf(processesByLaunchId.values()).forEach(ModelProcess::stopProcess);
         launcher.execute(context.log()::close);
         listener.close();

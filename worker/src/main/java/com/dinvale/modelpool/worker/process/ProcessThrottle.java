@@ -40,21 +40,23 @@ final class ProcessThrottle {
     }
 
     /** Detached threads run on {@code idleSlots}, and count as suspended if there is none. */
-    void applyStates(List<RequestThread> threads, Suspension suspension, BitSet idleSlots) {
+    void applyStates(List<RequestThread> threads, BitSet idleSlots) {
         BitSet heldSlots = new BitSet();
         boolean suspended = false;
+        boolean delegated = false;
         independent = helperThreadIds.isEmpty();
         for (int index = 0; index < threads.size(); index++) {
             RequestThread thread = threads.get(index);
             boolean detached = thread.state == RequestThread.State.DETACHED;
             suspended |= (thread.state == RequestThread.State.SUSPENDED || (detached && idleSlots.isEmpty()))
-                    && suspension != Suspension.TIMER;
+                    && thread.suspension != Suspension.TIMER;
+            delegated |= thread.suspension == Suspension.DELEGATED;
             independent &= !detached && !suspended;
             if (thread.state == RequestThread.State.RUNNING) {
                 heldSlots.or(thread.slotIndexes);
             }
         }
-        boolean stop = suspended && heldSlots.isEmpty() && suspension == Suspension.SIGNAL;
+        boolean stop = suspended && heldSlots.isEmpty() && !delegated;
         for (int index = 0; !stop && index < threads.size(); index++) {
             RequestThread thread = threads.get(index);
             if (thread.state == RequestThread.State.DETACHED) {

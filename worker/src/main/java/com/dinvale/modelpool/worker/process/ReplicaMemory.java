@@ -1,12 +1,13 @@
 package com.dinvale.modelpool.worker.process;
 
 import com.dinvale.modelpool.api.ByteSizes;
+import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.runtime.ModelProtocol;
 import com.dinvale.modelpool.runtime.ProcessTree;
 
 /** The worker's account of one replica's memory. The model process itself enforces the limits. */
-final class ReplicaMemory implements LoadReservations.Reservation {
+final class ReplicaMemory implements LoadReservations.Load {
     /** What a model process keeps resident before its load. */
     static final long PROCESS_BYTES = 32 << 20;
 
@@ -28,7 +29,7 @@ final class ReplicaMemory implements LoadReservations.Reservation {
     private long baseResidentBytes;
 
     ReplicaMemory(ModelPolicy model, long artifactBytes) {
-        memoryBytes = model.getMemoryBytes();
+        memoryBytes = ProcessSharing.getMemoryLimitBytes(model);
         synthetic = model.getRuntime().equals("synthetic");
         imageBytes = synthetic ? 0 : artifactBytes;
         servingBytes = PROCESS_BYTES + memoryBytes + (synthetic ? 0 : ModelProtocol.RUNTIME_HEADROOM_BYTES);
@@ -50,6 +51,10 @@ final class ReplicaMemory implements LoadReservations.Reservation {
     }
 
     String describeLoadLimit() {
+        return describeLoadLimit(reservedBytes, loadPeakBytes);
+    }
+
+    static String describeLoadLimit(long reservedBytes, long loadPeakBytes) {
         return "the load needs more than the " + Math.max(0, reservedBytes >> 20)
                 + " MiB that the worker's cgroup or machine has left, and may need " + (loadPeakBytes >> 20)
                 + " MiB; raise that limit, or lower --memory";

@@ -7,6 +7,8 @@ import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.InputChecksum;
 import com.dinvale.modelpool.core.slots.ExecutionTime;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
+import com.dinvale.modelpool.core.slots.ReplicaExecutor.Completion;
+import com.dinvale.modelpool.core.slots.ReplicaExecutor.Execution;
 import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import com.dinvale.modelpool.runtime.ModelProtocol;
@@ -29,10 +31,13 @@ import org.jspecify.annotations.Nullable;
  * one long ONNX operator, is detached from its slot, and a new thread takes over. It then runs on idle slots only,
  * unless another request lacks memory: that one keeps its slot for it, and runs again afterwards. Confined to the worker's loop.
  */
-final class RequestRunner implements ReplicaExecutor<ByteBuf> {
+final class RequestRunner {
     private static final ProcessLimits LIMITS = ProcessLimits.DEFAULT;
     private static final int MAX_PENDING_PROBES = 256;
     private static final int CANCEL_WAIT_FACTOR = 4;
+
+    /** Bounds the running and suspended requests of a shared process. */
+    private static final int MAX_THREADS_PER_SLOT = 4;
 
     /** Passing a request to the process and back takes up to this long on an idle host, and a nanosecond per byte. */
     private static final long HAND_OVER_NANOS = 500_000;
@@ -46,15 +51,10 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private final ModelConnection control;
     private final List<RequestThread> threads;
     private final ProcessThrottle throttle;
-    private final ReplicaMemory memory;
-    private final Suspension suspension;
     private final ProgressClock progressClock;
-    private final BatchRule batchRule;
     private final List<Request> requests = new ArrayList<>();
     private final Queue<Probe> probes = new ArrayDeque<>(1);
     private BitSet idleSlots = new BitSet();
-    private long deadlineNanos;
-    private long longestResultNanos;
     private long lastCpuWaitNanos;
     private int requestedThreadCount;
 
@@ -66,35 +66,25 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             ModelConnection control,
             List<RequestThread> threads,
             ProcessThrottle throttle,
-            ReplicaMemory memory,
-            Suspension suspension,
-            ProgressClock progressClock,
-            BatchRule batchRule) {
-        this.batchRule = batchRule;
+            ProgressClock progressClock) {
         this.context = context;
         this.control = control;
         this.threads = threads;
         this.throttle = throttle;
-        this.memory = memory;
-        this.suspension = suspension;
         this.progressClock = progressClock;
-    }
-
-    void setDeadlineNanos(long nanos) {
-        deadlineNanos = nanos;
     }
 
     boolean isProcessSuspended() {
         return throttle.isStopped();
     }
 
-    @Override
-    public Execution execute(BitSet slotIndexes, List<ByteBuf> inputs, Completion<ByteBuf> completion) {
+    /** As {@link ReplicaExecutor#execute}. A thread must be idle. */
+    Execution execute(ServedModel model, BitSet slotIndexes, List<ByteBuf> inputs, Completion<ByteBuf> completion) {
         BatchOutcomes outcomes = new BatchOutcomes(inputs.size());
         List<RequestInput> sentInputs = new ArrayList<>(inputs.size());
         for (int index = 0; index < inputs.size(); index++) {
             RequestInput input = new RequestInput(inputs.get(index));
-            if (repeatsUnstoppableInput(input)) {
+            if (repeatsUnstoppableInput(model, input)) {
                 input.release();
                 outcomes.rejectInput(
                         index, "a request with the same inputs has exceeded the deadline and is still running");
@@ -106,17 +96,60 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             return new TimedExecution(
                     context.loop(), slotIndexes, 0, time -> completion.complete(outcomes.takeOutcomes(), time));
         }
-        Request request = new Request(findIdleThread(slotIndexes), sentInputs, outcomes, completion);
+        Request request = new Request(model, findIdleThread(slotIndexes), sentInputs, outcomes, completion);
         requests.add(request);
         request.setRunning(slotIndexes);
         request.sendInput();
         request.scheduleSplit();
+        if (model.isShared()) {
+            keepThreadIdle();
+        }
         return request;
     }
 
-    private boolean repeatsUnstoppableInput(RequestInput input) {
+    boolean hasIdleThread() {
+        return requests.size() < threads.size();
+    }
+
+    /** Each model of a shared process may have suspended requests, and a further one should be able to preempt. */
+    private void keepThreadIdle() {
+        if (!hasIdleThread()
+                && requestedThreadCount == 0
+                && threads.size() - countDetached()
+                        < MAX_THREADS_PER_SLOT * (long) context.command().getSlotCount()) {
+            requestThread();
+        }
+    }
+
+    private void requestThread() {
+        requestedThreadCount++;
+        control.writeFrame(ModelProtocol.ADD_THREAD, Unpooled.EMPTY_BUFFER);
+    }
+
+    /** Returns the models of the requests that the process holds, cancelled ones included. */
+    List<ServedModel> listModels() {
+        return requests.stream().map(request -> request.model).distinct().toList();
+    }
+
+    boolean hasRequest(ServedModel model) {
+        return requests.stream().anyMatch(request -> request.model.equals(model));
+    }
+
+    /** The scheduler has removed {@code model} from a shared process. Its requests end like detached ones. */
+    void abandonRequests(ServedModel model) {
+        for (Request request : requests) {
+            if (request.model.equals(model) && request.isAttached()) {
+                request.cancel();
+                request.demote();
+            }
+        }
+        applyStates();
+        keepThreadIdle();
+    }
+
+    private boolean repeatsUnstoppableInput(ServedModel model, RequestInput input) {
         for (int index = 0; index < requests.size(); index++) {
-            if (requests.get(index).isRepeatedBy(input)) {
+            if (requests.get(index).model.equals(model) && requests.get(index).isRepeatedBy(input)) {
                 return true;
             }
         }
@@ -144,14 +177,15 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         }
         request.lacksMemory |= kind == ModelProtocol.OUT_OF_MEMORY || kind == ModelProtocol.BATCH_TOO_LARGE;
         if (kind == ModelProtocol.BATCH_TOO_LARGE) {
-            request.outcomes.failRemaining(memory.describeExcess("the request"));
+            request.outcomes.failRemaining(request.model.describeExcess());
         } else {
-            request.outcomes.addOutcome(createOutcome(kind, body));
+            request.outcomes.addOutcome(createOutcome(request.model, kind, body));
         }
         if (!request.outcomes.isComplete()) {
             return;
         }
-        if (request.lacksMemory && request.overlapsCancelled && !request.cancelled) {
+        // In a shared process, each request has a limit of its own.
+        if (request.lacksMemory && request.overlapsCancelled && !request.cancelled && !request.model.isShared()) {
             request.outcomes.discardReplies();
             request.awaitedRequests =
                     requests.stream().filter(other -> other.cancelled).toList();
@@ -174,9 +208,10 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     }
 
     private void finishRequest(Request request, ModelConnection.Cost cost) {
+        ServedModel model = request.model;
         requests.remove(request);
         request.releaseInputs();
-        request.progressNanos = cost.cpuNanos() + (suspension == Suspension.SIGNAL ? 0 : cost.blockedNanos());
+        request.progressNanos = cost.cpuNanos() + (model.suspension == Suspension.SIGNAL ? 0 : cost.blockedNanos());
         if (request.thread.state == State.DETACHED) {
             // Without privileges its priority cannot be raised again.
             request.outcomes.discardReplies();
@@ -187,11 +222,11 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             return;
         }
         if (request.outcomes.getOutputBytes() > 0) {
-            longestResultNanos = Math.max(longestResultNanos, request.progressNanos);
+            model.longestResultNanos = Math.max(model.longestResultNanos, request.progressNanos);
         }
         // The time of a rejected input says nothing about the model's, and that of a cancelled batch is a lower bound.
         if (request.outcomes.getOutputBytes() > 0 || request.cancelled) {
-            batchRule.recordBatch(cost.cpuNanos() + cost.blockedNanos(), request.inputs.size());
+            model.batchRule.recordBatch(cost.cpuNanos() + cost.blockedNanos(), request.inputs.size());
         }
         request.thread.state = State.IDLE;
         ExecutionTime time = request.divideRunTime(cost);
@@ -201,7 +236,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         applyState(request.thread);
     }
 
-    private RequestOutcome<ByteBuf> createOutcome(byte kind, ByteBuf body) {
+    private RequestOutcome<ByteBuf> createOutcome(ServedModel model, byte kind, ByteBuf body) {
         return switch (kind) {
             case ModelProtocol.RESULT -> RequestOutcome.ofResult(body.retain());
             case ModelProtocol.INVALID_INPUT, ModelProtocol.OUTPUTS_TOO_LARGE ->
@@ -211,7 +246,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
                         null,
                         kind == ModelProtocol.OUTPUTS_TOO_LARGE);
             case ModelProtocol.OUT_OF_MEMORY ->
-                RequestOutcome.ofError(Completed.Status.MODEL_FAILED, memory.describeExcess("the request"));
+                RequestOutcome.ofError(Completed.Status.MODEL_FAILED, model.describeExcess());
             default -> RequestOutcome.ofError(Completed.Status.MODEL_FAILED, body.toString(UTF_8));
         };
     }
@@ -225,18 +260,16 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         throw new IllegalStateException("a thread without a request has sent a reply");
     }
 
-    @Override
-    public boolean needsIdleSlots() {
+    boolean hasDetachedRequest(ServedModel model) {
         for (int index = 0; index < requests.size(); index++) {
-            if (!requests.get(index).isAttached()) {
+            if (!requests.get(index).isAttached() && requests.get(index).model.equals(model)) {
                 return true;
             }
         }
         return false;
     }
 
-    @Override
-    public void setIdleSlots(BitSet slotIndexes) {
+    void setIdleSlots(BitSet slotIndexes) {
         if (!slotIndexes.equals(idleSlots)) {
             idleSlots = slotIndexes;
             applyStates();
@@ -258,14 +291,13 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     }
 
     private void applyStates() {
-        throttle.applyStates(threads, suspension, idleSlots);
+        throttle.applyStates(threads, idleSlots);
         if (throttle.isStopped() && !probes.isEmpty()) {
             List.copyOf(probes).forEach(probe -> context.loop().execute(probe::reply));
         }
     }
 
-    @Override
-    public void probe(Runnable onReply) {
+    void probe(Runnable onReply) {
         if (throttle.isStopped()) {
             // The process was running when it was suspended.
             context.loop().execute(onReply);
@@ -298,14 +330,14 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private void detachOverdueRequests() {
         Queue<Request> overdue = new ArrayDeque<>(requests.stream()
                 .filter(request -> request.isOverdue() && request.isAttached())
-                .limit(LIMITS.maxDetachedCount() - countDetached())
+                .limit(Math.max(0, LIMITS.maxDetachedCount() - countDetached()))
                 .toList());
         long spareCount = threads.size() - countDetached() - context.command().getSlotCount();
         for (; spareCount > 0 && !overdue.isEmpty(); spareCount--) {
             overdue.remove().detach();
         }
-        for (; requestedThreadCount < overdue.size(); requestedThreadCount++) {
-            control.writeFrame(ModelProtocol.ADD_THREAD, Unpooled.EMPTY_BUFFER);
+        while (requestedThreadCount < overdue.size()) {
+            requestThread();
         }
     }
 
@@ -368,9 +400,10 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
     /** A batch of requests, which one thread runs. */
     private final class Request implements Execution {
+        final ServedModel model;
         final RequestThread thread;
         List<RequestInput> inputs;
-        final boolean joins = batchRule.joinsRequests();
+        final boolean joins;
         BatchOutcomes outcomes;
         private Scheduler.@Nullable Timer splitTimer;
         final Completion<ByteBuf> completion;
@@ -396,11 +429,15 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         ProgressClock.@Nullable Timeout timeout;
 
         Request(
+                ServedModel model,
                 RequestThread thread,
                 List<RequestInput> inputs,
                 BatchOutcomes outcomes,
                 Completion<ByteBuf> completion) {
+            this.model = model;
             this.thread = thread;
+            joins = model.batchRule.joinsRequests();
+            thread.suspension = model.suspension;
             this.inputs = inputs;
             this.outcomes = outcomes;
             this.completion = completion;
@@ -414,13 +451,13 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
                 overlapsCancelled |= requests.get(index).cancelled;
             }
             thread.requestNumber++;
-            thread.connection.writeBatch(thread.slotIndexes.cardinality(), joins, inputs);
+            thread.connection.writeBatch(model.id, thread.slotIndexes.cardinality(), joins, inputs);
         }
 
         void scheduleSplit() {
             if (!joins && inputs.size() > 1) {
                 long timeoutNanos =
-                        Math.clamp(deadlineNanos / SPLIT_DEADLINE_DIVISOR, HAND_OVER_NANOS, SPLIT_TIMEOUT_NANOS);
+                        Math.clamp(model.deadlineNanos / SPLIT_DEADLINE_DIVISOR, HAND_OVER_NANOS, SPLIT_TIMEOUT_NANOS);
                 splitTimer = context.loop().schedule(timeoutNanos, this::requestSplit);
             }
         }
@@ -473,7 +510,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         /** Retries of a request that cannot be stopped must not take one thread after another. Of several, none is blamed. */
         boolean isRepeatedBy(RequestInput other) {
             return !isAttached()
-                    && getRunNanos() > deadlineNanos
+                    && getRunNanos() > model.deadlineNanos
                     && inputs.size() == 1
                     && inputs.getFirst().hasContentsOf(other);
         }
@@ -490,7 +527,8 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             }
             long runNanos = getRunNanos();
             // A thread that a signal has stopped counts that time as blocked.
-            long stoppedNanos = suspension == Suspension.SIGNAL ? context.loop().getNanos() - startNanos - runNanos : 0;
+            long stoppedNanos =
+                    model.suspension == Suspension.SIGNAL ? context.loop().getNanos() - startNanos - runNanos : 0;
             long cpuNanos = Math.min(cost.cpuNanos(), runNanos);
             long blockedNanos = Math.min(
                     Math.max(0, cost.blockedNanos() - stoppedNanos) + HAND_OVER_NANOS + byteCount, runNanos - cpuNanos);
@@ -506,7 +544,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         /** A program cannot be demoted in part, so it follows the CPUs of this thread, or stops without any. */
         void applyIdleSlots() {
             recordRunning(!idleSlots.isEmpty());
-            if (suspension == Suspension.DELEGATED) {
+            if (model.suspension == Suspension.DELEGATED) {
                 sendControlFrame(running ? ModelProtocol.RESUME : ModelProtocol.SUSPEND);
             }
         }
@@ -523,7 +561,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             recordRunning(false);
             thread.state = State.SUSPENDED;
             applyStates();
-            if (suspension != Suspension.SIGNAL) {
+            if (model.suspension != Suspension.SIGNAL || model.isShared()) {
                 sendControlFrame(ModelProtocol.SUSPEND);
             }
         }
@@ -531,7 +569,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         @Override
         public void resume(BitSet slotIndexes) {
             setRunning(slotIndexes);
-            if (suspension != Suspension.SIGNAL) {
+            if (model.suspension != Suspension.SIGNAL || model.isShared()) {
                 sendControlFrame(ModelProtocol.RESUME);
             }
         }
@@ -566,16 +604,24 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             if (thread.state == State.SUSPENDED) {
                 context.loop().schedule(getCancelTimeoutNanos(), this::checkCancelled);
             } else {
-                startTimeout(Math.max(LIMITS.overdueTimeoutNanos(), 2 * longestResultNanos));
+                startTimeout(Math.max(LIMITS.overdueTimeoutNanos(), 2 * model.longestResultNanos));
                 detachOverdueRequests();
             }
         }
 
-        void detach() {
+        void demote() {
             thread.state = State.DETACHED;
             startTimeout(ThreadLocalRandom.current()
                     .nextLong(LIMITS.detachedTimeoutNanos(), 2 * LIMITS.detachedTimeoutNanos()));
             context.isolation().setRank(thread.threadId, CpuRank.DETACHED);
+            recordRunning(true);
+        }
+
+        void detach() {
+            demote();
+            if (model.isShared()) {
+                keepThreadIdle();
+            }
             // The completion frees the slot, after which the scheduler names the idle ones.
             completion.complete(
                     Collections.nCopies(

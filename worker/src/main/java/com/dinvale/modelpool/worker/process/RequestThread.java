@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.worker.process;
 
+import com.dinvale.modelpool.runtime.ModelProtocol.Suspension;
 import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
 
@@ -17,6 +18,8 @@ final class RequestThread {
     final int threadId;
     final ModelConnection connection;
     State state = State.IDLE;
+    /** That of the model of its current or last request. */
+    Suspension suspension = Suspension.SIGNAL;
 
     /** The slots of its current or last request. */
     BitSet slotIndexes = new BitSet();

@@ -1,0 +1,126 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.format.ByteSource;
+import com.dinvale.modelpool.api.format.FileType;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The models of a shared process, by the ids that the worker gives them. Thread-safe. */
+final class SharedModels {
+    /** A session may exceed its memory by this much, because the first use of an operator initializes shared tables. */
+    private static final long SESSION_TOLERANCE_BYTES = 16 << 20;
+
+    /** Freed pages return to the kernel once models with this much memory have been unloaded and not replaced. */
+    private static final long TRIM_BYTES = 32 << 20;
+
+    private record Entry(BatchRunner runner, long memoryBytes) {}
+
+    private final ModelRuntime runtime;
+    private final Map<Integer, Entry> entriesById = new ConcurrentHashMap<>();
+    private final AtomicLong freedBytes = new AtomicLong();
+    private @Nullable SharedMemoryMonitor monitor;
+
+    SharedModels(ModelRuntime runtime) {
+        this.runtime = runtime;
+    }
+
+    BatchRunner getRunner(int modelId) {
+        return Objects.requireNonNull(entriesById.get(modelId), "a request names no loaded model").runner;
+    }
+
+    /** Answers a {@link ModelProtocol#LOAD_SHARED} or an {@link ModelProtocol#UNLOAD} on thread {@code threadId}. */
+    void serveFrame(ModelChannel channel, ModelChannel.Frame frame, int threadId) throws IOException {
+        int modelId = frame.body().getInt();
+        if (frame.kind() == ModelProtocol.UNLOAD) {
+            unloadModel(modelId);
+            channel.setReply(ModelProtocol.UNLOAD, new byte[0]);
+        } else {
+            try {
+                channel.setReply(ModelProtocol.LOAD_SHARED, loadModel(modelId, frame.body(), threadId));
+            } catch (NotShareableException e) {
+                channel.setReply(
+                        ModelProtocol.NOT_SHAREABLE,
+                        String.valueOf(e.getMessage()).getBytes(UTF_8));
+            } catch (IOException | RuntimeException | LinkageError | OutOfMemoryError e) {
+                channel.setErrorReply(0, e);
+            }
+        }
+        channel.sendReply();
+    }
+
+    private byte[] loadModel(int modelId, ByteBuffer request, int threadId) throws IOException {
+        long memoryBytes = request.getLong();
+        long limitBytes = request.getLong();
+        Path artifact = Path.of(UTF_8.decode(request).toString());
+        Model model;
+        try {
+            model = runtime == ModelRuntime.ONNX
+                    ? loadOnnxModel(artifact, memoryBytes, limitBytes, threadId)
+                    : new SyntheticModel(artifact, memoryBytes);
+        } catch (InvalidInputException e) {
+            throw runtime.explainRejection(artifact, e);
+        }
+        try {
+            BatchRunner runner = new BatchRunner(model, null, runtime);
+            ByteArrayOutputStream reply = new ByteArrayOutputStream();
+            DataOutputStream output = new DataOutputStream(reply);
+            output.writeLong(runner.warmUp(threadId));
+            output.writeLong(model.getMinLoadNanos());
+            output.writeUTF(model.getSuspension().name());
+            model.getSignature().writeTo(output);
+            entriesById.put(modelId, new Entry(runner, memoryBytes));
+            freedBytes.updateAndGet(byteCount -> Math.max(0, byteCount - memoryBytes));
+            return reply.toByteArray();
+        } catch (IOException | RuntimeException | Error e) {
+            model.unloadModel();
+            throw e;
+        }
+    }
+
+    private Model loadOnnxModel(Path artifact, long memoryBytes, long limitBytes, int threadId) throws IOException {
+        if (FileType.detectType(ByteSource.ofFile(artifact)).isArchive()) {
+            throw new NotShareableException("its artifact is an archive");
+        }
+        long artifactBytes = Files.size(artifact);
+        long budgetBytes = limitBytes + ModelProtocol.RUNTIME_HEADROOM_BYTES;
+        SharedMemoryMonitor memory = getMonitor();
+        try (SharedMemoryMonitor.Account load = memory.registerLoad(threadId, budgetBytes + artifactBytes)) {
+            Model model = OnnxModel.loadShared(artifact, memory.limitRequests(budgetBytes - artifactBytes));
+            if (!load.hasExceededMemory() && !load.retainsMoreThan(memoryBytes + SESSION_TOLERANCE_BYTES)) {
+                return model;
+            }
+            model.unloadModel();
+        } catch (OutOfMemoryError expected) {
+            // A process of its own measures exactly, and so decides whether the load fails.
+        }
+        throw new NotShareableException("its session needs more than " + memoryBytes + " bytes");
+    }
+
+    private synchronized SharedMemoryMonitor getMonitor() {
+        if (monitor == null) {
+            monitor = new SharedMemoryMonitor();
+        }
+        return monitor;
+    }
+
+    private void unloadModel(int modelId) {
+        Entry entry = Objects.requireNonNull(entriesById.remove(modelId), "an unload names no loaded model");
+        entry.runner.getModel().unloadModel();
+        if (freedBytes.addAndGet(entry.memoryBytes) >= TRIM_BYTES) {
+            freedBytes.set(0);
+            ProcessMemory.releaseFreedMemory();
+        }
+    }
+}

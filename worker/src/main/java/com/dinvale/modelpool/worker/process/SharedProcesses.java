@@ -1,0 +1,82 @@
+package com.dinvale.modelpool.worker.process;
+
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's shared processes: at most one for each runtime and priority. One that has no replica stays for the next load,
+ * until another load lacks memory. Confined to the worker's loop.
+ */
+final class SharedProcesses implements LoadReservations.Reclaimable {
+    private record Key(ProcessKind kind, Priority priority) {}
+
+    private final ProcessContext context;
+    private final SpareProcesses spares;
+    private final LongSupplier launchIds;
+    private final Map<Key, SharedProcess> processesByKey = new HashMap<>();
+    /** Those that have failed too, until they have exited. */
+    private final List<SharedProcess> processes = new ArrayList<>();
+
+    /** The replicas that wait for their artifact, and so belong to no process yet. */
+    final Set<SharedReplica> fetchingReplicas = new LinkedHashSet<>();
+
+    SharedProcesses(ProcessContext context, SpareProcesses spares, LongSupplier launchIds) {
+        this.context = context;
+        this.spares = spares;
+        this.launchIds = launchIds;
+    }
+
+    /** Returns the process for {@code model}, which may still be starting. */
+    SharedProcess getProcess(ModelPolicy model) {
+        Key key = new Key(ProcessKind.of(model), model.getPriority());
+        SharedProcess process = processesByKey.get(key);
+        if (process == null || process.isStopped()) {
+            SpareProcess spare = spares.takeSpare(model);
+            ChildProcess child =
+                    spare != null ? spare.getChild() : new ChildProcess(context, key.kind, launchIds.getAsLong());
+            process = new SharedProcess(context, child, key.kind, key.priority, processes::remove);
+            processesByKey.put(key, process);
+            processes.add(process);
+            if (spare != null) {
+                spare.transferConnections(process);
+            }
+        }
+        return process;
+    }
+
+    List<SharedProcess> listProcesses() {
+        return List.copyOf(processes);
+    }
+
+    @Nullable
+    SharedProcess findProcess(long launchId) {
+        return processes.stream()
+                .filter(process -> process.getLaunchId() == launchId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** {@code elapsedNanos} is the time since the previous check, without pauses of the worker. */
+    void checkHealth(long elapsedNanos) {
+        List.copyOf(fetchingReplicas).forEach(replica -> replica.checkFetch(elapsedNanos));
+        listProcesses().forEach(process -> process.checkHealth(elapsedNanos));
+    }
+
+    @Override
+    public boolean releaseMemory() {
+        // A fetching replica has started its process in advance.
+        List<SharedProcess> unused = processes.stream()
+                .filter(process -> process.isEmpty() && fetchingReplicas.isEmpty())
+                .toList();
+        unused.forEach(SharedProcess::stopProcess);
+        return !unused.isEmpty();
+    }
+}
