@@ -34,6 +34,13 @@
       <artifactId>ratis-metrics-default</artifactId>
       <version>3.3.0</version>
     </dependency>
+    <!-- The console's charts. ConsoleAssets names this version. -->
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>uplot</artifactId>
+      <version>1.6.30</version>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>com.dinvale.modelpool</groupId>
       <artifactId>modelpool-testing</artifactId>

@@ -21,6 +21,8 @@ import com.dinvale.modelpool.controller.admin.RestoreRoute;
 import com.dinvale.modelpool.controller.admin.RootToken;
 import com.dinvale.modelpool.controller.admin.RouteTable;
 import com.dinvale.modelpool.controller.admin.StoreAccessRoutes;
+import com.dinvale.modelpool.controller.console.ConsoleAssets;
+import com.dinvale.modelpool.controller.console.HistoryService;
 import com.dinvale.modelpool.controller.fence.FenceService;
 import com.dinvale.modelpool.controller.placement.PlacementMetrics;
 import com.dinvale.modelpool.controller.placement.PlacementService;
@@ -105,7 +107,13 @@ public final class ControllerNode implements RunningNode {
         new RestoreRoute(epochs, () -> loop.callAndWait(policyCollector::collectPolicies), artifacts, forwarder)
                 .registerRoute(localRoutes);
         AdminServer adminServer = new AdminServer(
-                rootToken, endpoints, localRoutes, forwarder, supervisor, adminExecutor, metrics::recordAdminCall);
+                rootToken,
+                new ConsoleAssets(endpoints),
+                localRoutes,
+                forwarder,
+                supervisor,
+                adminExecutor,
+                metrics::recordAdminCall);
         PeerRequestHandler peerHandler = new PeerRequestHandler(supervisor);
         Transport transport = new Transport(linkThread.getIoLoop(), node.security());
         network.listen(
@@ -174,13 +182,15 @@ public final class ControllerNode implements RunningNode {
                 next.getPolicy().getRevision());
         metrics.recordTermStart();
         PlacementService placement = new PlacementService(next, next, placementMetrics, linkThread::getLagNanos);
+        HistoryService history = new HistoryService(next, placement, loop);
         ArtifactStore store = settings.store();
         next.startServices(
                 new FenceService(next),
                 store == null
-                        ? List.of(placement)
+                        ? List.of(placement, history)
                         : List.of(
                                 placement,
+                                history,
                                 new StoreMaintenance(
                                         store,
                                         member.getRegistrationId(),

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IExitCodeGenerator;
 import picocli.CommandLine.Option;
 
 /** Compares a pool file with the pool. */
@@ -19,7 +20,10 @@ import picocli.CommandLine.Option;
         name = "diff",
         description =
                 "Show what a pool file would change. 'apply --dry-run' also checks it against the store and the workers.")
-public final class DiffCommand extends AdminCommand {
+public final class DiffCommand extends AdminCommand implements IExitCodeGenerator {
+    /** Statuses 1 and 2 already stand for failures. */
+    private static final int CHANGES_EXIT_CODE = 3;
+
     @Option(
             names = {"-f", "--file"},
             required = true,
@@ -29,6 +33,18 @@ public final class DiffCommand extends AdminCommand {
 
     @Option(names = "--merge", description = "Compare only the file's models, as 'apply --merge' changes them.")
     boolean merge;
+
+    @Option(
+            names = "--exit-code",
+            description = "Exit with " + CHANGES_EXIT_CODE + " if the file would change anything.")
+    boolean exitCode;
+
+    private boolean changed;
+
+    @Override
+    public int getExitCode() {
+        return exitCode && changed ? CHANGES_EXIT_CODE : 0;
+    }
 
     @Override
     protected void runCommand(AdminClient client) {
@@ -52,6 +68,7 @@ public final class DiffCommand extends AdminCommand {
         changes.addAll(TenantSchema.describeChanges(
                 current.tenants(),
                 merge ? TenantSchema.mergeTenants(current.tenants(), proposed.tenants()) : proposed.tenants()));
+        changed = !changes.isEmpty();
         printResult(
                 Map.of("revision", revision, "changes", changes),
                 changes.isEmpty()

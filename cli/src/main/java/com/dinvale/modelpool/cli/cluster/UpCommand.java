@@ -206,6 +206,8 @@ public final class UpCommand implements Runnable {
         }
         System.out.println("  admin API  " + scheme
                 + manifest.getControllerAddresses().getFirst() + "  token in " + manifest.adminTokenFile());
+        System.out.println(
+                "  console    " + scheme + manifest.getControllerAddresses().getFirst() + "/ui/");
         System.out.println("Stop it with: modelpool down --dir " + cluster.getDirectory());
     }
 }

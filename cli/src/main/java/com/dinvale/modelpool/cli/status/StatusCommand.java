@@ -7,10 +7,12 @@ import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.client.admin.AdminReply;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Ansi;
@@ -21,7 +23,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Shows the cluster. */
-@Command(name = "status", description = "Show the leader, the workers and each model's replicas and traffic.")
+@Command(name = "status", description = "Show the leader, the workers and each model's replicas, traffic and latency.")
 public final class StatusCommand extends AdminCommand {
     private static final int MAX_ROW_COUNT = 30;
     private static final String CLEAR_SCREEN = "\033[H\033[2J";
@@ -69,6 +71,7 @@ public final class StatusCommand extends AdminCommand {
         }
         System.out.println(formatSummary(status, String.valueOf(modelCount)));
         printZones(client, status);
+        Map<String, ObjectNode> trafficCells = fetchTrafficCells(client, models);
         ArrayNode rows = JsonNodeFactory.instance.arrayNode();
         models.valueStream()
                 .limit(rowLimit)
@@ -95,7 +98,8 @@ public final class StatusCommand extends AdminCommand {
                                 model.at("/rollout/blocked").asBoolean()
                                         ? "blocked"
                                         : model.at("/rollout/phase").asString()
-                                                + (model.path("canary").isObject() ? "+canary" : "")));
+                                                + (model.path("canary").isObject() ? "+canary" : ""))
+                        .setAll(trafficCells.getOrDefault(model.path("name").asString(), rows.objectNode())));
         if (!rows.isEmpty()) {
             System.out.println();
             printTable(
@@ -108,6 +112,9 @@ public final class StatusCommand extends AdminCommand {
                     "loading",
                     "pinned",
                     "offered/s",
+                    "errors/s",
+                    "p50_ms",
+                    "p99_ms",
                     "on_disk",
                     "limit",
                     "rollout");
@@ -115,6 +122,41 @@ public final class StatusCommand extends AdminCommand {
         if (rows.size() < modelCount) {
             System.out.println("and " + (modelCount - rows.size()) + " more models; --all lists them");
         }
+    }
+
+    /** Returns the latency and error cells of {@code models}, by name. */
+    private Map<String, ObjectNode> fetchTrafficCells(AdminClient client, JsonNode models) {
+        String query = all
+                ? "limit=" + PoolFile.MAX_MODELS
+                : models.valueStream()
+                        .map(model -> encodeUriPart(model.path("name").asString()))
+                        .collect(Collectors.joining(",", "names=", ""));
+        Map<String, ObjectNode> cells = new TreeMap<>();
+        for (JsonNode model : fetchIfSupported(client, "/v1/traffic?" + query).path("models")) {
+            JsonNode recent = model.path("recent");
+            double errorRate = recent.path("failure_rates")
+                    .valueStream()
+                    .mapToDouble(JsonNode::asDouble)
+                    .sum();
+            cells.put(
+                    model.path("name").asString(),
+                    JsonNodeFactory.instance
+                            .objectNode()
+                            .put("errors/s", (long) Math.ceil(errorRate))
+                            .put("p50_ms", formatMillis(recent.path("p50_millis")))
+                            .put("p99_ms", formatMillis(recent.path("p99_millis"))));
+        }
+        return cells;
+    }
+
+    /** Returns a missing node if the leader is of release 0.4.0, which lacks {@code path}. */
+    static JsonNode fetchIfSupported(AdminClient client, String path) {
+        AdminReply reply = client.sendRequest("GET", path, null);
+        return reply.status() == 404 ? JsonNodeFactory.instance.missingNode() : reply.requireSuccess();
+    }
+
+    private static String formatMillis(JsonNode millis) {
+        return millis.isNumber() ? String.format(Locale.ROOT, "%.1f", millis.asDouble()) : "-";
     }
 
     /** Prints each zone's live workers, connected gateways and reachable controllers, if any worker has a zone. */

@@ -13,6 +13,7 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Lists workers and removes dead ones. */
 @Command(
@@ -24,11 +25,23 @@ public final class WorkersCommand {
         return client.getJson("/v1/status").path("workers");
     }
 
-    @Command(name = "list", description = "List the workers with their replicas.")
+    @Command(name = "list", description = "List the workers with their utilization and replicas.")
     static final class ListWorkers extends AdminCommand {
         @Override
         protected void runCommand(AdminClient client) {
             JsonNode workers = fetchWorkers(client);
+            Map<String, JsonNode> utilizations = StatusCommand.fetchIfSupported(client, "/v1/utilization")
+                    .path("workers")
+                    .valueStream()
+                    .collect(Collectors.toMap(worker -> worker.path("id").asString(), worker -> worker));
+            for (JsonNode worker : workers) {
+                JsonNode utilization = utilizations.get(worker.path("id").asString());
+                if (utilization != null) {
+                    ((ObjectNode) worker)
+                            .set("busy_slots", utilization.path("busy_slots"))
+                            .set("used_memory_bytes", utilization.path("used_memory_bytes"));
+                }
+            }
             if (json) {
                 printResult(Map.of("workers", workers), "");
                 return;
@@ -45,6 +58,9 @@ public final class WorkersCommand {
                                     .map(label -> label.getKey() + "="
                                             + label.getValue().asString())
                                     .collect(Collectors.joining(",")))
+                    .put("slots", worker.path("slots").asInt())
+                    .put("busy", formatPercent(worker.path("busy_slots"), worker.path("slots")))
+                    .put("memory", formatPercent(worker.path("used_memory_bytes"), worker.path("memory_bytes")))
                     .put("revision", worker.path("revision").asLong())
                     .put(
                             "replicas",
@@ -59,8 +75,15 @@ public final class WorkersCommand {
                     "state",
                     "zone",
                     "labels",
+                    "slots",
+                    "busy",
+                    "memory",
                     "revision",
                     "replicas");
+        }
+
+        private static String formatPercent(JsonNode used, JsonNode total) {
+            return used.isNumber() ? Math.round(100 * used.asDouble() / total.asDouble()) + "%" : "-";
         }
 
         private static String formatState(JsonNode worker) {

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Authorizes and runs admin calls on the leader. Thread-safe. */
 public final class LeaderEndpoint {
     /** With these, a token is checked, and an operator finds the gateways that the verification waits for. */
-    private static final Set<String> DIAGNOSTIC_PATHS = Set.of("/v1/gateways", "/v1/status", "/v1/events", "/v1/store");
+    private static final Set<String> DIAGNOSTIC_PATHS =
+            Set.of("/v1/gateways", "/v1/status", "/v1/utilization", "/v1/events", "/v1/store");
 
     private final Executor loop;
     private final Executor executor;

@@ -52,6 +52,10 @@ public final class PlacementMetrics implements MeterBinder {
         eventCounts.merge(kind, count, Long::sum);
     }
 
+    ClusterInspector.Summary getSummary() {
+        return summary;
+    }
+
     void setSummary(ClusterInspector.Summary next) {
         summary = next;
     }

@@ -93,6 +93,15 @@ public final class PlacementService implements LeaderService {
         return planner.createInspector().listHolders(digest);
     }
 
+    public ClusterInspector createInspector() {
+        return planner.createInspector();
+    }
+
+    /** Returns the summary of the last second. */
+    public ClusterInspector.Summary getSummary() {
+        return metrics.getSummary();
+    }
+
     /** Returns the pool schema version of each connected gateway. Any thread may call this. */
     public Map<String, Integer> getGatewaySchemaVersions() {
         return Map.copyOf(schemaVersionsByGateway);
