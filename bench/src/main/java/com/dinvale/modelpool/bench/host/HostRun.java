@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.bench.host;
 
+import java.time.Duration;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -70,6 +71,8 @@ public final class HostRun {
     private static final List<Integer> SETTLING_RATE_DIVISORS = List.of(16, 4, 2, 1);
 
     private static final int SETTLING_STEP_SECONDS = 2;
+    /** A pool with cold sessions always has loads under way. */
+    private static final Duration MAX_SETTLING_TIME = Duration.ofMinutes(1);
 
     private final Options options;
     private final HostList hosts;
@@ -340,7 +343,7 @@ public final class HostRun {
                 // By then the generators have noticed the pinned replicas, and the leader has their demand.
                 long earliestMicros = clock.readMicros() + 3 * STATUS_POLL_SECONDS * RunClock.SECOND;
                 Polling.pollCondition(
-                        hostClock.computeTimeUntilStart(),
+                        MAX_SETTLING_TIME,
                         () -> clock.readMicros() >= earliestMicros
                                 && sampler.getLatest().sample().hasNoPendingWork());
                 hostClock.bringStartForward();
