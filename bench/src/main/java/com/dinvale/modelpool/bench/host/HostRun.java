@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.bench.host;
 
-import java.time.Duration;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -46,6 +45,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

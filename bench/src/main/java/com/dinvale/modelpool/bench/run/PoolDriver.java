@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -48,6 +49,7 @@ public final class PoolDriver {
     private static final long RETRY_INTERVAL_MILLIS = 100;
     private static final long READ_INTERVAL_MILLIS = 5000;
     private static final long MAX_BATCH_BYTES = 1L << 30;
+    private static final int MAX_MODELS_PER_REQUEST = 10_000;
 
     private final RunContext context;
     private final Workload workload;
@@ -213,17 +215,24 @@ public final class PoolDriver {
         ObjectNode pool = createPool(
                 workload,
                 states.stream().filter(state -> workload.getChurn().findKind(state.model) != ChurnPlan.Kind.CREATE));
-        String body = (merge
-                        ? createPool(workload, changedModels.stream().map(model -> states.get(model.index())))
-                        : pool)
-                .toString();
+        boolean merges = merge || states.size() > MAX_MODELS_PER_REQUEST;
+        List<ObjectNode> bodies = merges
+                ? changedModels.stream()
+                        .map(model -> states.get(model.index()))
+                        .gather(Gatherers.windowFixed(MAX_MODELS_PER_REQUEST))
+                        .map(batch -> createPool(workload, batch.stream()))
+                        .toList()
+                : List.of(pool);
         RunClock clock = context.getClock();
         long sentMicros = clock.readMicros();
         long acknowledgedMicros = RunClock.NEVER;
         long revision = 0;
         sampler.requestFastSampling();
         try {
-            revision = sendUntilAcknowledged(description, "PUT", merge ? "/v1/pool?merge" : "/v1/pool", body);
+            for (ObjectNode body : bodies) {
+                revision = sendUntilAcknowledged(
+                        description, "PUT", merges ? "/v1/pool?merge" : "/v1/pool", body.toString());
+            }
             acknowledgedMicros = clock.readMicros();
             context.printProgress(description + ": acknowledged as revision " + revision + " in "
                     + (acknowledgedMicros - sentMicros) / 1000 + " ms");
