@@ -33,7 +33,7 @@
     <!-- bin/modelpool builds into a directory of its own, so that a test can call it during a build. -->
     <modelpool.target>target</modelpool.target>
     <modelpool.testForks>1</modelpool.testForks>
-    <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.* -Xep:FutureReturnValueIgnored:OFF -Xep:UnnamedVariable:OFF</errorprone.options>
+    <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/(lint/)?generated-.* -Xep:FutureReturnValueIgnored:OFF -Xep:UnnamedVariable:OFF</errorprone.options>
   </properties>
   <dependencyManagement>
     <dependencies>
@@ -163,6 +163,21 @@
     </plugins>
   </build>
   <profiles>
+    <!-- bin/test marks one module, whose dependencies are in the reactor only to provide their classes. -->
+    <profile>
+      <id>dependency-of-tested-module</id>
+      <activation>
+        <property>
+          <name>modelpool.testedModule</name>
+        </property>
+        <file>
+          <missing>${basedir}/target/${modelpool.testedModule}.selected</missing>
+        </file>
+      </activation>
+      <properties>
+        <maven.test.skip>true</maven.test.skip>
+      </properties>
+    </profile>
     <!-- Error Prone on all code and NullAway on the source; warnings fail the build. -->
     <profile>
       <id>lint</id>

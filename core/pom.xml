@@ -26,7 +26,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- These tests run in virtual time, and most other modules wait for them. -->
+          <!-- These tests run in virtual time, so they do not disturb each other. -->
           <forkCount>${modelpool.testForks}</forkCount>
         </configuration>
       </plugin>
