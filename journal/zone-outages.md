@@ -22,8 +22,8 @@ Six kinds of episode follow each other at random. Each ends only when all nodes 
 acknowledged. Where `docs/controllers.md` promises a recovery, the absent nodes stay away until a revocation has been acknowledged without
 them. At most one disk is old at a time, because two are a documented limit. Workers and the store keep their unsynced writes.
 
-The short run in CI has one episode with every kind of fault. It replaced 15 s of random faults of single nodes and one isolation, which
-the full run still has.
+The short run in CI has one episode with every kind of fault. It follows the revocations and the outage of the controllers, and 15 s of random
+faults of single nodes follow it.
 
 ## Runs
 

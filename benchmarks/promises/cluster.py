@@ -128,17 +128,18 @@ class Cluster:
             status, body = self.call_http(controller, path, json.dumps({"models": list(pool.values())}), revision, 8)
             if status == 200:
                 change.acknowledged, change.revision = time.monotonic(), json.loads(body)["revision"]
-            elif status not in (0, 412, 503) and not (kind == "approve" and status == 409 and self.lacks_workers()):
+            elif status not in (0, 412, 503) and not (kind == "approve" and self.is_capacity_refusal(status, body)):
                 raise RuntimeError(f"{kind} {value}: status {status}, {body}")
             return status == 200
 
         wait_until(f"acknowledgement of {kind} {value}", attempt_change)
 
-    def lacks_workers(self) -> bool:
-        """Whether half of the workers are out, so that the rollout of a larger artifact is rightly refused."""
+    def is_capacity_refusal(self, status: int, body: str) -> bool:
+        """Whether a reply refuses a reserve, while half of the workers are out, as it may for a larger artifact."""
         now = time.monotonic()
         faulty_workers = {fault.subject for fault in self.history.find_faults("worker", now - 1, now)}
-        return 2 * len(faulty_workers) >= len(self.list_nodes("worker"))
+        names_reserve = "models[versioned].reserve" in body
+        return status == 409 and names_reserve and 2 * len(faulty_workers) >= len(self.list_nodes("worker"))
 
     def signal_node(self, node: str, signal_number: int) -> None:
         os.killpg(self.nodes[node]["pid"], signal_number)
@@ -177,7 +178,7 @@ class Cluster:
         if kind in ("empty-disk", "old-disk"):
             shutil.rmtree(entry["data_dir"], ignore_errors=True)
         if kind == "old-disk":
-            run_command("cp", "-a", self.directory / f"{node}.old", entry["data_dir"])
+            run_command("cp", "-aT", self.directory / f"{node}.old", entry["data_dir"])
         with Path(entry["log_file"]).open("a") as log:
             entry["pid"] = subprocess.Popen(entry["command"], stdout=log, stderr=log, process_group=0).pid
 

@@ -145,11 +145,14 @@ class Outages:
                 stop.set()
                 changes.result()
 
-    def run_short_phases(self) -> None:
+    def run_short_phases(self, random_seconds: float) -> None:
+        for controller in self.scenario.controllers:
+            self.cluster.copy_disk(controller)
         self.scenario.surge.set()
-        self.scenario.run_revocations(("pause", "cut-controllers"))
+        self.scenario.run_revocations()
         self.scenario.run_outages()
         self.run_episodes([self.combine_faults])
+        self.scenario.run_random_faults(random_seconds)
 
     def run_random_episodes(self, seconds: float) -> None:
         episodes = [

@@ -48,7 +48,7 @@ def record_history(options: argparse.Namespace) -> None:
     if options.outages:
         record_zoned_run(options, installation, 6, lambda outages: outages.run_random_episodes(seconds))
     elif options.short:
-        record_zoned_run(options, installation, options.workers, Outages.run_short_phases)
+        record_zoned_run(options, installation, options.workers, lambda outages: outages.run_short_phases(seconds))
     else:
         with start_cluster(options.directory.resolve(), installation, options.workers, options.gateways) as cluster:
             record_run(cluster, options.seed, 0.5, lambda scenario: scenario.run_phases(seconds))

@@ -98,16 +98,15 @@ class Scenario:
             cluster.run_modelpool("snapshot", "restore", "--force", "--keep-models", backup)
         cluster.expect_equal("models and keys after the forced restore", read_state(), expected_state)
 
-    def run_revocations(self, kinds: tuple[str, ...] = ("pause", "isolate", "cut-controllers")) -> None:
+    def run_revocations(self) -> None:
         """Revokes the digest that a faulty node still serves, before any rollout has replaced it."""
-        nodes_by_kind = {
-            "pause": self.gateways[:1],
-            "isolate": [self.gateways[1], *self.workers[:5]],
-            "cut-controllers": [self.gateways[2], *self.workers],
-        }
         with self.record_phase("revocations"):
-            for kind in kinds:
-                with self.cluster.inject_fault(kind, nodes_by_kind[kind]):
+            for kind, nodes in (
+                ("pause", self.gateways[:1]),
+                ("isolate", [self.gateways[1], *self.workers[:5]]),
+                ("cut-controllers", [self.gateways[2], *self.workers]),
+            ):
+                with self.cluster.inject_fault(kind, nodes):
                     self.start_rollout()
                     self.revoke_inactive_digest()
                     self.toggle_quota()

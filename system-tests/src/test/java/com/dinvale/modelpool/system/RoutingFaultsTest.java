@@ -62,8 +62,7 @@ class RoutingFaultsTest {
             """.formatted(name, digest, deadline));
         TestCluster.waitUntil(
                 "two routable replicas and no other process",
-                () -> readGatewayMetric("ready_replicas{") == 2
-                        && cluster.listModelProcesses().size() == 2);
+                () -> readGatewayMetric("ready_replicas{") == 2 && cluster.hasOnlyModelProcesses(2));
         TestCluster.waitUntil("a result", () -> sendRequest("warm-up").statusCode() == 200);
         TestCluster.waitUntil("idle workers", () -> sumWorkerMetric("modelpool_worker_busy_slots") == 0);
     }

@@ -132,10 +132,25 @@ public final class TestCluster implements AutoCloseable {
         return getNodes(NodeRole.WORKER).stream()
                 .flatMap(node -> ProcessHandle.of(node.pid()).stream())
                 .flatMap(ProcessHandle::children)
-                .filter(child -> Pattern.compile("[0-9a-f]{64}")
-                        .matcher(ProcessTree.readFile(child.pid(), "maps"))
-                        .find())
+                .filter(TestCluster::mapsArtifact)
                 .toList();
+    }
+
+    /** Returns whether {@code count} processes have loaded a model, and no worker has more than one other child, its spare. */
+    public boolean hasOnlyModelProcesses(int count) {
+        return listModelProcesses().size() == count
+                && getNodes(NodeRole.WORKER).stream()
+                        .flatMap(node -> ProcessHandle.of(node.pid()).stream())
+                        .allMatch(worker -> worker.children()
+                                        .filter(child -> !mapsArtifact(child))
+                                        .count()
+                                <= 1);
+    }
+
+    private static boolean mapsArtifact(ProcessHandle process) {
+        return Pattern.compile("[0-9a-f]{64}")
+                .matcher(ProcessTree.readFile(process.pid(), "maps"))
+                .find();
     }
 
     /** Returns the live workers that have a ready replica of {@code model}. */

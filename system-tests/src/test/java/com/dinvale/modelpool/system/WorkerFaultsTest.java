@@ -56,7 +56,7 @@ class WorkerFaultsTest {
         cluster.applyPool(POOL.formatted(digest));
         TestCluster.waitUntil(
                 "one model process, which serves",
-                () -> cluster.listModelProcesses().size() == 1
+                () -> cluster.hasOnlyModelProcesses(1)
                         && cluster.findReadyWorkers("pinned").size() == 1
                         && cluster.sendInference("gateway-0", "pinned", "").statusCode() == 200);
     }

@@ -46,7 +46,10 @@ final class CpuShortage {
         double requestedCpus = limit.cpus() > 0 ? limit.cpus() : limit.shareOfUse() * usedCpus;
         BitSet cpus = selectLast(
                 ownCpus,
-                limit.competition() ? countContestedCpus(ownCpus, usedCpus, requestedCpus) : Math.round(requestedCpus));
+                limit.competition()
+                        ? countContestedCpus(
+                                ownCpus, limit.everyCpu() ? ownCpus.cardinality() : usedCpus, requestedCpus)
+                        : Math.round(requestedCpus));
         double leftCpus = limit.competition() ? Math.min(requestedCpus, cpus.cardinality()) : cpus.cardinality();
         context.printProgress(String.format(
                 Locale.ROOT,
@@ -99,14 +102,14 @@ final class CpuShortage {
     }
 
     /**
-     * The victims are confined to the CPUs that they need, since on more a thread would get less than the share that is left.
+     * The victims are confined to {@code maxCpus}. On more than they need, a thread gets less than the share that is left.
      * Where they share their CPUs with the generator, and so with every role, half of those stay uncontested.
      */
-    private static long countContestedCpus(BitSet ownCpus, double usedCpus, double requestedCpus) {
+    private static long countContestedCpus(BitSet ownCpus, double maxCpus, double requestedCpus) {
         boolean shared =
                 ownCpus.intersects(Posix.getAffinity(ProcessHandle.current().pid()));
         return Math.max(
-                Math.min(ownCpus.cardinality() / (shared ? 2 : 1), (long) usedCpus), (long) Math.ceil(requestedCpus));
+                Math.min(ownCpus.cardinality() / (shared ? 2 : 1), (long) maxCpus), (long) Math.ceil(requestedCpus));
     }
 
     /** Returns the mean number of CPUs that the competitors got. */

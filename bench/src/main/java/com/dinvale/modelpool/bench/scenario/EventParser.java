@@ -122,10 +122,11 @@ final class EventParser {
         if (cpus.isAbsent() == share.isAbsent()) {
             throw share.createError("given if, and only if, cpus is left out");
         }
+        String method = event.getChild("by")
+                .readChoice(List.of("affinity", "competition", "competition_on_every_cpu"), label -> label);
         return new ScenarioEvent.CpuLimit(
-                event.getChild("by")
-                        .readChoice(List.of("affinity", "competition"), label -> label)
-                        .equals("competition"),
+                !method.equals("affinity"),
+                method.equals("competition_on_every_cpu"),
                 cpus.readNumber(0.01, 4096, 0),
                 share.readNumber(0.01, 100, 0),
                 event.getChild("min_result_share").readNumber(0, 1, 0));

@@ -213,7 +213,11 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                 limit == null
                         ? null
                         : new ScenarioEvent.CpuLimit(
-                                limit.competition(), limit.cpus() * scale, limit.shareOfUse(), limit.minResultShare()),
+                                limit.competition(),
+                                limit.everyCpu(),
+                                limit.cpus() * scale,
+                                limit.shareOfUse(),
+                                limit.minResultShare()),
                 fault.zone(),
                 fault.packets());
     }

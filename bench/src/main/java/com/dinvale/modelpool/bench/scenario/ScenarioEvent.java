@@ -88,11 +88,12 @@ public sealed interface ScenarioEvent {
      * What {@link Action#WITHHOLD_CPU} leaves to its victims together.
      *
      * @param competition whether other processes take the rest, in place of a smaller affinity mask
+     * @param everyCpu whether they run on all of the victims' CPUs, which slows each thread more
      * @param cpus 0 if {@code shareOfUse} applies
      * @param shareOfUse of the CPU time that the victims used just before
      * @param minResultShare the part of what is left that results should use, with {@code burn}; 0 for no goal
      */
-    record CpuLimit(boolean competition, double cpus, double shareOfUse, double minResultShare) {}
+    record CpuLimit(boolean competition, boolean everyCpu, double cpus, double shareOfUse, double minResultShare) {}
 
     /**
      * A change to the pool.

@@ -39,6 +39,7 @@ public final class ScenarioFile {
             "cpu-quarter-affinity",
             "cpu-half-competition",
             "cpu-quarter-competition",
+            "cpu-quarter-every-cpu",
             "stalls",
             "month-end-empty-disks",
             "month-end-standby",

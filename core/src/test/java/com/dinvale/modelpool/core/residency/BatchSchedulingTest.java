@@ -98,6 +98,25 @@ class BatchSchedulingTest {
         assertThat(worker.getOutcome(urgent)).isEqualTo("OK");
     }
 
+    /** The slow request raises the estimate to 25 ms. Half of the urgent timeout allows three requests, and the 61 ms left two. */
+    @Test
+    void batchFitsWhatIsLeftOfADeadlineAfterALongWait() {
+        FakeWorker worker = new FakeWorker(1, 2, 2);
+        FakeWorker.FakeProcess process = loadModel(worker, "model", 0, 0, 10);
+        process.maxBatchSize = 8;
+        process.serviceNanos = 140 * MILLI;
+        worker.sendDispatch("model");
+        worker.clock.advanceBy(MILLI);
+        process.serviceNanos = 10 * MILLI;
+
+        long urgent = worker.sendDispatch("model", DispatchMode.QUEUE, 200 * MILLI, 200 * MILLI);
+        List<Long> others = sendDispatches(worker, "model", 4);
+        worker.clock.advanceBy(200 * MILLI);
+
+        assertThat(worker.batches).endsWith(List.of(urgent, others.getFirst()), others.subList(1, 4));
+        assertThat(worker.getOutcome(urgent)).isEqualTo("OK");
+    }
+
     @Test
     void cancelledExpiredAndInvalidRequestsLeaveTheOthersTheirResults() {
         FakeWorker worker = new FakeWorker(1, 2, 2);
