@@ -4,25 +4,37 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import java.util.List;
 import java.util.stream.Stream;
 
-/**
- * The difference between the models of two policies. No name is in both lists.
- *
- * @param changed the added and changed models, as they are in the later policy and in its order
- * @param removed the models that only the earlier policy has, as they were there
- */
-public record ModelChanges(List<ModelPolicy> changed, List<ModelPolicy> removed) {
+/** The difference between the models of two policies. No name is in both lists, which parse a model whenever it is read. */
+public final class ModelChanges {
+    private final MessageTable.View<ModelPolicy> changed;
+    private final MessageTable.View<ModelPolicy> removed;
+
+    ModelChanges(MessageTable<ModelPolicy> earlier, MessageTable<ModelPolicy> later) {
+        changed = later.listChanged(earlier);
+        removed = later.listRemoved(earlier);
+    }
+
+    /** Returns the added and changed models, as they are in the later policy and in its order. */
+    public List<ModelPolicy> changed() {
+        return changed;
+    }
+
+    /** Returns the models that only the earlier policy has, as they were there. */
+    public List<ModelPolicy> removed() {
+        return removed;
+    }
+
     public boolean isEmpty() {
         return changed.isEmpty() && removed.isEmpty();
     }
 
-    /** Returns the names in both lists. */
+    /** Returns the names in both lists, without parsing a model. */
     public List<String> listNames() {
-        return Stream.concat(changed.stream(), removed.stream())
-                .map(ModelPolicy::getName)
+        return Stream.concat(changed.listNames().stream(), removed.listNames().stream())
                 .toList();
     }
 
     public List<String> listRemovedNames() {
-        return removed.stream().map(ModelPolicy::getName).toList();
+        return removed.listNames();
     }
 }

@@ -1,40 +1,162 @@
 package com.dinvale.modelpool.api;
 
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ClientKey;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable {@link Policy}, indexed by model name. A worker's has only the models of an excerpt. */
+/**
+ * An immutable {@link Policy}, whose models and keys stay serialized until they are used. Only the methods that say so cost
+ * more in a larger pool. A worker's snapshot has only the models of an excerpt. Thread-safe.
+ */
 public final class PolicySnapshot {
-    /** The state of a node that has not received a policy. */
-    public static final PolicySnapshot NONE = new PolicySnapshot(Policy.getDefaultInstance());
+    /** Release 0.4.0 allows this many keys, and expects all of them in each update. */
+    public static final int MAX_REPEATED_KEYS = 1000;
 
-    private final Policy policy;
+    /** The terms of the models' index, beside the digests. */
+    private static final String RESERVED = "reserved";
+
+    private static final String SUPERVISED = "supervised";
+
+    /** The state of a node that has not received a policy. */
+    public static final PolicySnapshot NONE = new PolicySnapshot(
+            Policy.getDefaultInstance(),
+            0,
+            new MessageTable<>(
+                    new MessageTable.Schema<>(ModelPolicy.parser(), ModelPolicy::getName, PolicySnapshot::listTerms)),
+            new MessageTable<>(new MessageTable.Schema<>(
+                    ClientKey.parser(), ClientKey::getName, key -> List.of(key.getKeySha256()))),
+            RevokedIds.NONE);
+
+    private final Policy settings;
     private final int gatewayCount;
-    private final ModelIndex models;
+    private final MessageTable<ModelPolicy> models;
+    private final MessageTable<ClientKey> keys;
+    private final RevokedIds revokedIds;
 
     /** Indexes every model. Derive a snapshot from a related one instead where there is one. */
     public PolicySnapshot(Policy policy) {
-        this(policy, policy.getGatewaysCount(), ModelIndex.indexModels(policy.getModelsList()));
+        this(
+                extractSettings(policy),
+                policy.getGatewaysCount(),
+                NONE.models.changeMessages(policy.getModelsList(), List.of()),
+                NONE.keys.changeMessages(policy.getClientKeysList(), List.of()),
+                RevokedIds.NONE.appendIds(policy.getRevokedDigestIdsList()));
     }
 
-    private PolicySnapshot(Policy policy, int gatewayCount, ModelIndex models) {
+    private PolicySnapshot(
+            Policy settings,
+            int gatewayCount,
+            MessageTable<ModelPolicy> models,
+            MessageTable<ClientKey> keys,
+            RevokedIds revokedIds) {
+        this.settings = settings;
         this.gatewayCount = gatewayCount;
-        this.policy = policy;
         this.models = models;
+        this.keys = keys;
+        this.revokedIds = revokedIds;
     }
 
-    public Policy getPolicy() {
-        return policy;
+    private static Policy extractSettings(Policy policy) {
+        return policy.toBuilder()
+                .clearModels()
+                .clearClientKeys()
+                .clearRevokedDigestIds()
+                .build();
+    }
+
+    private static List<String> listTerms(ModelPolicy model) {
+        List<String> terms = new ArrayList<>();
+        model.getApprovedList().forEach(artifact -> terms.add(artifact.getDigest()));
+        if (hasReserve(model)) {
+            terms.add(RESERVED);
+        }
+        if (isSupervised(model)) {
+            terms.add(SUPERVISED);
+        }
+        return terms;
+    }
+
+    public static boolean hasReserve(ModelPolicy model) {
+        return model.getReserveReplicas() > 0 || model.getReserveSlots() > 0;
+    }
+
+    /** Whether the leader has work to do for {@code model} even if it gets no request. */
+    public static boolean isSupervised(ModelPolicy model) {
+        return hasReserve(model)
+                || model.getPriority() == Priority.CRITICAL
+                || model.getStandbyReplicas() > 0
+                || !model.getCanaryDigest().isEmpty()
+                || (model.hasRollout()
+                        && (model.getRollout().getActive().getStage() != Stage.COMPLETE
+                                || model.getRollout().getOutgoingCount() > 0));
+    }
+
+    /** Returns the policy without its models, client keys and revoked digest ids. */
+    public Policy getSettings() {
+        return settings;
+    }
+
+    /** Returns the whole policy, which parses every model. */
+    public Policy toPolicy() {
+        return settings.toBuilder()
+                .addAllModels(listModels())
+                .addAllClientKeys(listKeys())
+                .addAllRevokedDigestIds(streamRevokedIds().boxed().toList())
+                .build();
+    }
+
+    /** Serializes the whole policy without parsing a model. */
+    public void writePolicy(CodedOutputStream output) throws IOException {
+        settings.toBuilder()
+                .addAllRevokedDigestIds(streamRevokedIds().boxed().toList())
+                .build()
+                .writeTo(output);
+        models.listMessages().writeField(Policy.MODELS_FIELD_NUMBER, output);
+        keys.listMessages().writeField(Policy.CLIENT_KEYS_FIELD_NUMBER, output);
+    }
+
+    /** Reads a serialized {@link Policy}, with one parsed model in memory at a time. */
+    public static PolicySnapshot readPolicy(CodedInputStream input) throws IOException {
+        PolicySnapshot tables = NONE;
+        UnknownFieldSet.Builder otherFields = UnknownFieldSet.newBuilder();
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            switch (WireFormat.getTagFieldNumber(tag)) {
+                case Policy.MODELS_FIELD_NUMBER ->
+                    tables = tables.changeModels(List.of(ModelPolicy.parseFrom(input.readByteArray())), List.of());
+                case Policy.CLIENT_KEYS_FIELD_NUMBER ->
+                    tables = tables.changeKeys(List.of(ClientKey.parseFrom(input.readByteArray())), List.of());
+                default -> otherFields.mergeFieldFrom(tag, input);
+            }
+        }
+        PolicySnapshot rest =
+                new PolicySnapshot(Policy.parseFrom(otherFields.build().toByteString()));
+        return new PolicySnapshot(rest.settings, rest.gatewayCount, tables.models, tables.keys, rest.revokedIds);
+    }
+
+    /** Returns the serialized size without the revoked ids, which have a limit of their own. */
+    public long getSizeBytes() {
+        return settings.getSerializedSize() + models.getByteCount() + keys.getByteCount();
     }
 
     public long getRevision() {
-        return policy.getRevision();
+        return settings.getRevision();
     }
 
     /** Returns the number of registered gateways, which an excerpt keeps although it does not list them. */
@@ -43,32 +165,48 @@ public final class PolicySnapshot {
     }
 
     public @Nullable ModelPolicy findModel(String name) {
-        return models.findModel(name);
+        return models.findByName(name);
     }
 
     public boolean hasModel(String name) {
-        return findModel(name) != null;
+        return models.hasName(name);
     }
 
     public int getModelCount() {
-        return policy.getModelsCount();
+        return models.getCount();
     }
 
+    /** Returns all models in the order of their addition. The call sorts them, and the list parses one whenever it is read. */
     public List<ModelPolicy> listModels() {
-        return policy.getModelsList();
+        return models.listMessages();
     }
 
-    public static boolean hasReserve(ModelPolicy model) {
-        return model.getReserveReplicas() > 0 || model.getReserveSlots() > 0;
+    /** As {@link #listModels}, without parsing a model. */
+    public List<String> listModelNames() {
+        return models.listMessages().listNames();
     }
 
+    /** Returns the first {@code limit} models by name, of those whose name passes {@code filter}. Visits every name. */
+    public List<ModelPolicy> listModelPage(Predicate<String> filter, int limit) {
+        return models.listPage(filter, limit);
+    }
+
+    /** Returns the models for which {@link #hasReserve} holds, without visiting the others. */
     public List<ModelPolicy> listReservedModels() {
-        return listModels().stream().filter(PolicySnapshot::hasReserve).toList();
+        return models.listByTerm(RESERVED);
+    }
+
+    /** Returns the models for which {@link #isSupervised} holds, without visiting the others. */
+    public List<ModelPolicy> listSupervisedModels() {
+        return models.listByTerm(SUPERVISED);
     }
 
     /** Returns the approval of {@code digest} for the model, or null if it is not approved. */
     public @Nullable ApprovedArtifact findApproval(String modelName, String digest) {
-        ModelPolicy model = findModel(modelName);
+        return findApproval(findModel(modelName), digest);
+    }
+
+    private static @Nullable ApprovedArtifact findApproval(@Nullable ModelPolicy model, String digest) {
         for (int index = 0; model != null && index < model.getApprovedCount(); index++) {
             if (model.getApproved(index).getDigest().equals(digest)) {
                 return model.getApproved(index);
@@ -77,41 +215,102 @@ public final class PolicySnapshot {
         return null;
     }
 
+    /** Returns one of the models that approve {@code digest}, or null if none does. */
+    public @Nullable ModelPolicy findApprovingModel(String digest) {
+        return models.findByTerm(digest, model -> findApproval(model, digest) != null);
+    }
+
+    /** Returns the approval of {@code digest} for any model, or null if none approves it. */
+    public @Nullable ApprovedArtifact findArtifact(String digest) {
+        return findApproval(findApprovingModel(digest), digest);
+    }
+
+    public List<String> listApprovingModels(String digest) {
+        return models.listByTerm(digest).stream().map(ModelPolicy::getName).toList();
+    }
+
+    public @Nullable ClientKey findKey(String name) {
+        return keys.findByName(name);
+    }
+
+    public @Nullable ClientKey findKeyByHash(ByteString keySha256) {
+        return keys.findByTerm(keySha256, key -> key.getKeySha256().equals(keySha256));
+    }
+
+    public int getKeyCount() {
+        return keys.getCount();
+    }
+
+    /** As {@link #listModels}. */
+    public List<ClientKey> listKeys() {
+        return keys.listMessages();
+    }
+
+    /** As {@link #listModelPage}. */
+    public List<ClientKey> listKeyPage(Predicate<String> filter, int limit) {
+        return keys.listPage(filter, limit);
+    }
+
+    /** Returns {@code Policy.revoked_digest_ids}. */
+    public LongStream streamRevokedIds() {
+        return revokedIds.streamIds(0);
+    }
+
     /**
      * Returns how the models of this snapshot differ from those of {@code base}. If one snapshot was derived from the
      * other, in any number of steps, the cost follows the number of changed models.
      */
     public ModelChanges compareModels(PolicySnapshot base) {
-        return models.compareModels(base.models);
+        return new ModelChanges(base.models, models);
+    }
+
+    /** The cost is as for {@link #compareModels}. */
+    public boolean hasSameKeys(PolicySnapshot other) {
+        return keys.getCount() == other.keys.getCount()
+                && keys.listChanged(other.keys).isEmpty();
     }
 
     /** Returns this snapshot, at the same revision, with {@code changed} added or replaced and without {@code removedNames}. */
     public PolicySnapshot changeModels(Collection<ModelPolicy> changed, Collection<String> removedNames) {
-        return combineParts(policy.toBuilder(), models.changeModels(changed, removedNames));
+        return new PolicySnapshot(
+                settings, gatewayCount, models.changeMessages(changed, removedNames), keys, revokedIds);
     }
 
-    /** Returns a snapshot with the models of this one, and with every other field of {@code settings}. */
-    public PolicySnapshot replaceSettings(Policy.Builder settings) {
-        return combineParts(settings, models);
+    /** As {@link #changeModels}. */
+    public PolicySnapshot changeKeys(Collection<ClientKey> changed, Collection<String> removedNames) {
+        return new PolicySnapshot(
+                settings, gatewayCount, models, keys.changeMessages(changed, removedNames), revokedIds);
     }
 
-    private static PolicySnapshot combineParts(Policy.Builder settings, ModelIndex models) {
-        Policy policy = settings.clearModels().addAllModels(models.getModels()).build();
-        return new PolicySnapshot(policy, policy.getGatewaysCount(), models);
+    /** Returns this snapshot with {@code next} for {@link #getSettings}. */
+    public PolicySnapshot replaceSettings(Policy.Builder next) {
+        if (next.getModelsCount() + next.getClientKeysCount() + next.getRevokedDigestIdsCount() > 0) {
+            throw new IllegalArgumentException("next has models, client keys or revoked ids; expected only settings");
+        }
+        return new PolicySnapshot(next.build(), next.getGatewaysCount(), models, keys, revokedIds);
     }
 
     /** Creates the update that turns {@code base} into this snapshot; from {@link #NONE}, a whole snapshot. */
     public PolicyUpdate createUpdate(PolicySnapshot base) {
         ModelChanges changes = compareModels(base);
-        return PolicyUpdate.newBuilder()
+        Policy.Builder policy = settings.toBuilder()
+                .addAllModels(changes.changed())
+                .addAllRevokedDigestIds(revokedIds.listAddedIds(base.revokedIds));
+        PolicyUpdate.Builder update = PolicyUpdate.newBuilder()
                 .setBaseRevision(base.getRevision())
-                .setPolicy(policy.toBuilder()
-                        .clearModels()
-                        .addAllModels(changes.changed())
-                        .clearRevokedDigestIds()
-                        .addAllRevokedDigestIds(RevokedIds.listAddedIds(base.policy, policy)))
-                .addAllRemovedModels(changes.listRemovedNames())
-                .build();
+                .addAllRemovedModels(changes.listRemovedNames());
+        if (base.keys.getCount() > MAX_REPEATED_KEYS) {
+            policy.addAllClientKeys(keys.listChanged(base.keys));
+            update.setRetainsKeys(true)
+                    .addAllRemovedKeys(keys.listRemoved(base.keys).listNames());
+        } else {
+            policy.addAllClientKeys(listKeys());
+        }
+        if (settings.getTenantsCount() > 0 && settings.getTenantsList().equals(base.settings.getTenantsList())) {
+            policy.clearTenants();
+            update.setRetainsTenants(true);
+        }
+        return update.setPolicy(policy).build();
     }
 
     /**
@@ -129,20 +328,51 @@ public final class PolicySnapshot {
         if (update.getBaseRevision() != getRevision()) {
             return this;
         }
-        return combineParts(
-                next.toBuilder()
-                        .clearRevokedDigestIds()
-                        .addAllRevokedDigestIds(RevokedIds.appendIds(policy, next.getRevokedDigestIdsList())),
-                models.changeModels(next.getModelsList(), update.getRemovedModelsList()));
+        return new PolicySnapshot(
+                applySettings(update),
+                next.getGatewaysCount(),
+                models.changeMessages(next.getModelsList(), update.getRemovedModelsList()),
+                applyKeys(update),
+                revokedIds.appendIds(next.getRevokedDigestIdsList()));
+    }
+
+    /** Most revisions change no setting, and then share the lists of their predecessor. */
+    private Policy applySettings(PolicyUpdate update) {
+        Policy next = extractSettings(update.getPolicy());
+        Policy.Builder shared = settings.toBuilder().setRevision(next.getRevision());
+        if (next.hasProgressRevisions()) {
+            shared.setProgressRevisions(next.getProgressRevisions());
+        }
+        Policy unchanged = shared.build();
+        if (!update.getRetainsTenants()) {
+            return unchanged.equals(next) ? unchanged : next;
+        }
+        return shared.clearTenants().build().equals(next)
+                ? unchanged
+                : next.toBuilder().addAllTenants(settings.getTenantsList()).build();
+    }
+
+    private MessageTable<ClientKey> applyKeys(PolicyUpdate update) {
+        List<ClientKey> listed = update.getPolicy().getClientKeysList();
+        MessageTable<ClientKey> next = keys.changeMessages(listed, update.getRemovedKeysList());
+        return update.getRetainsKeys() || next.getCount() == listed.size()
+                ? next
+                : NONE.keys.changeMessages(listed, List.of());
+    }
+
+    /** Returns the update that only raises the revision. */
+    public PolicyUpdate createEmptyUpdate() {
+        return replaceSettings(settings.toBuilder().setRevision(getRevision() + 1))
+                .createUpdate(this);
     }
 
     /** Creates the excerpt for a worker that has, or is about to load, replicas of {@code modelNames}. */
     public PolicyExcerpt createExcerpt(Collection<String> modelNames) {
         PolicyExcerpt.Builder excerpt = PolicyExcerpt.newBuilder().setGatewayCount(gatewayCount);
         Policy.Builder part =
-                Policy.newBuilder().setClusterId(policy.getClusterId()).setRevision(getRevision());
-        if (policy.getLineageCount() > 0) {
-            part.addLineage(policy.getLineageList().getLast());
+                Policy.newBuilder().setClusterId(settings.getClusterId()).setRevision(getRevision());
+        if (settings.getLineageCount() > 0) {
+            part.addLineage(settings.getLineageList().getLast());
         }
         for (String name : modelNames) {
             ModelPolicy model = findModel(name);
@@ -160,35 +390,18 @@ public final class PolicySnapshot {
      * or does not name each of {@code requiredModels}, whose approval would then be unknown.
      */
     public PolicySnapshot applyExcerpt(PolicyExcerpt excerpt, Collection<String> requiredModels) {
-        PolicySnapshot next = new PolicySnapshot(
-                excerpt.getPolicy(),
-                excerpt.getGatewayCount(),
-                ModelIndex.indexModels(excerpt.getPolicy().getModelsList()));
+        PolicySnapshot next = new PolicySnapshot(excerpt.getPolicy());
         for (String name : requiredModels) {
-            if (next.findModel(name) == null && !excerpt.getAbsentModelsList().contains(name)) {
+            if (!next.hasModel(name) && !excerpt.getAbsentModelsList().contains(name)) {
                 return this;
             }
         }
-        return next.getRevision() < getRevision() || isForeign(next.policy) ? this : next;
-    }
-
-    /** Returns the approval of {@code digest} for any model, or null if none approves it. */
-    public @Nullable ApprovedArtifact findArtifact(String digest) {
-        List<String> names = listApprovingModels(digest);
-        return names.isEmpty() ? null : findApproval(names.getFirst(), digest);
-    }
-
-    public List<String> listApprovingModels(String digest) {
-        return models.listApprovingModels(digest);
+        return next.getRevision() < getRevision() || isForeign(next.settings)
+                ? this
+                : new PolicySnapshot(next.settings, excerpt.getGatewayCount(), next.models, keys, revokedIds);
     }
 
     private boolean isForeign(Policy other) {
-        return getRevision() != 0 && !other.getClusterId().equals(policy.getClusterId());
-    }
-
-    /** Returns the update that only raises the revision. */
-    public PolicyUpdate createEmptyUpdate() {
-        return replaceSettings(policy.toBuilder().setRevision(getRevision() + 1))
-                .createUpdate(this);
+        return getRevision() != 0 && !other.getClusterId().equals(settings.getClusterId());
     }
 }

@@ -68,7 +68,8 @@ final class LeaderTerm implements LeaderContext, StateWriter {
         this.loop = loop;
         this.metrics = metrics;
         state = member.getState();
-        sessions = new SessionRegistry(this, linkAddress, services, state.policy());
+        sessions = new SessionRegistry(
+                this, linkAddress, services, new PolicyPublisher(state.policy(), member.getRecentPolicies()));
         lastWrite = sessions.getRollbackDetector().awaitFirstCheck();
     }
 
@@ -291,8 +292,8 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     public CompletableFuture<PolicySnapshot> updatePolicy(Author author, String summary, UnaryOperator<Policy> change) {
         return commitChange(
                         author,
-                        newest -> Commands.createPolicyChange(
-                                newest.policy(), change.apply(newest.policy().getPolicy()), author, summary))
+                        newest -> Commands.createSettingsChange(
+                                newest.policy(), change.apply(newest.policy().getSettings()), author, summary))
                 .thenApply(ReplicatedState::policy);
     }
 

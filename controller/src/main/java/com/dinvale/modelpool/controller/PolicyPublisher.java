@@ -1,31 +1,28 @@
 package com.dinvale.modelpool.controller;
 
-import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
-
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.RecentPolicies;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.transport.link.Link;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /** Encodes the update from a node's revision to the current policy, once for all nodes at that revision. */
 final class PolicyPublisher {
 
-    private final NavigableMap<Long, PolicySnapshot> recentPolicies = new TreeMap<>();
+    private final RecentPolicies recentPolicies;
     private final Map<Long, ByteBuf> updatesByBase = new HashMap<>();
 
-    PolicyPublisher(PolicySnapshot policy) {
-        setPolicy(policy);
+    private PolicySnapshot policy;
+
+    PolicyPublisher(PolicySnapshot policy, RecentPolicies recentPolicies) {
+        this.policy = policy;
+        this.recentPolicies = recentPolicies;
     }
 
-    void setPolicy(PolicySnapshot policy) {
-        recentPolicies.put(policy.getRevision(), policy);
-        if (recentPolicies.size() > SESSIONS.retainedPolicyCount()) {
-            recentPolicies.pollFirstEntry();
-        }
+    void setPolicy(PolicySnapshot next) {
+        policy = next;
         releaseFrames();
     }
 
@@ -35,12 +32,12 @@ final class PolicyPublisher {
     }
 
     PolicySnapshot getPolicy() {
-        return recentPolicies.lastEntry().getValue();
+        return policy;
     }
 
     /** Returns a difference if {@code baseRevision} is recent, and otherwise the whole policy. */
     ByteBuf getUpdateFrame(long baseRevision) {
-        PolicySnapshot base = recentPolicies.getOrDefault(baseRevision, PolicySnapshot.NONE);
+        PolicySnapshot base = recentPolicies.findPolicy(baseRevision);
         return updatesByBase.computeIfAbsent(
                 base.getRevision(),
                 _ -> Link.encodeFrame(ControllerMessage.newBuilder()

@@ -59,7 +59,7 @@ final class RollbackDetector {
     RollbackDetector(LeaderContext context, Runnable rollbackHandler) {
         this.context = context;
         this.rollbackHandler = rollbackHandler;
-        Policy policy = context.getPolicy().getPolicy();
+        Policy policy = context.getPolicy().getSettings();
         long timeoutNanos = policy.getGatewaysCount() + policy.getPreviousGatewaysCount() == 0
                 ? 0
                 : SESSIONS.gatewayConnectTimeout().toNanos();
@@ -127,7 +127,7 @@ final class RollbackDetector {
     }
 
     private List<GatewayMember> listVoters() {
-        return GatewayMembers.listVoters(context.getPolicy().getPolicy().getGatewaysList());
+        return GatewayMembers.listVoters(context.getPolicy().getSettings().getGatewaysList());
     }
 
     /** Completes once a majority of the gateways has shown its revision, or has had time to. Writes wait for that. */
@@ -146,7 +146,7 @@ final class RollbackDetector {
 
     /** Returns whether {@code version} is part of this history, and that has certainly lost changes. */
     boolean isOutdated(PolicyVersion version) {
-        Policy policy = context.getPolicy().getPolicy();
+        Policy policy = context.getPolicy().getSettings();
         return (!cause.isEmpty() || (suspicionProven && !suspectedCause.isEmpty()))
                 && version.getClusterId().equals(policy.getClusterId())
                 && version.hasSegmentId()
@@ -157,7 +157,7 @@ final class RollbackDetector {
     boolean isOverruled(PolicyVersion version) {
         return verification.isDone()
                 && isConfirmedByMajority()
-                && !PolicyLineage.hasSegmentOf(context.getPolicy().getPolicy(), version);
+                && !PolicyLineage.hasSegmentOf(context.getPolicy().getSettings(), version);
     }
 
     private boolean isConfirmedByMajority() {
@@ -175,7 +175,7 @@ final class RollbackDetector {
         if (!cause.isEmpty()) {
             return;
         }
-        if (PolicyLineage.includesVersion(context.getPolicy().getPolicy(), version)) {
+        if (PolicyLineage.includesVersion(context.getPolicy().getSettings(), version)) {
             if (hello.hasGateway()) {
                 recordConfirmation(hello, version);
             }
@@ -183,8 +183,8 @@ final class RollbackDetector {
         }
         // The read fails if the version comes from a newer leader.
         context.readLinearizable().thenAccept(policy -> {
-            if (cause.isEmpty() && !PolicyLineage.includesVersion(policy.getPolicy(), version)) {
-                recordRollback(hello, version, policy.getPolicy());
+            if (cause.isEmpty() && !PolicyLineage.includesVersion(policy.getSettings(), version)) {
+                recordRollback(hello, version, policy.getSettings());
             }
         });
     }

@@ -46,11 +46,12 @@ final class SessionRegistry {
     private boolean batchScheduled;
 
     /** {@code linkAddress} is the advertised one of this controller. */
-    SessionRegistry(LeaderContext context, String linkAddress, List<LeaderService> services, PolicySnapshot policy) {
+    SessionRegistry(
+            LeaderContext context, String linkAddress, List<LeaderService> services, PolicyPublisher publisher) {
         this.context = context;
         this.linkAddress = linkAddress;
         this.services = services;
-        publisher = new PolicyPublisher(policy);
+        this.publisher = publisher;
         clock = new PauseAwareClock(
                 context.getScheduler()::getNanos, SESSIONS.tickPeriod().toNanos());
         rollbackDetector = new RollbackDetector(
@@ -97,7 +98,7 @@ final class SessionRegistry {
                         .setLeaderId(context.getLeaderId())
                         .setLeaderAddress(linkAddress)
                         .setTerm(context.getTerm())
-                        .setClusterId(getPolicy().getPolicy().getClusterId())
+                        .setClusterId(getPolicy().getSettings().getClusterId())
                         .addAllControllerAddresses(connection.listControllerAddresses()))
                 .build());
         connection.sendPolicy(publisher);
@@ -126,14 +127,14 @@ final class SessionRegistry {
                     + " controllers' release. For an upgrade without an outage, upgrade every node to 0.4.0 first";
         }
         if (!hello.getClusterId().isEmpty()
-                && !hello.getClusterId().equals(policy.getPolicy().getClusterId())) {
+                && !hello.getClusterId().equals(policy.getSettings().getClusterId())) {
             return "the node belongs to cluster " + hello.getClusterId() + ", and the controllers to cluster "
-                    + policy.getPolicy().getClusterId()
+                    + policy.getSettings().getClusterId()
                     + "; restore the controllers from a backup, or restart the node to join them";
         }
         PolicyVersion version = connection.getHelloVersion();
         if (!version.getClusterId().isEmpty()
-                && !version.getClusterId().equals(policy.getPolicy().getClusterId())) {
+                && !version.getClusterId().equals(policy.getSettings().getClusterId())) {
             // A restarted gateway replaces the policy of another cluster on its disk.
             version = PolicyVersion.getDefaultInstance();
         }
@@ -143,7 +144,7 @@ final class SessionRegistry {
         }
         // A newer leader has been elected, or the log has lost entries, or a restore has chosen too low an epoch.
         // A restarted worker has only the version of its policy, so it can start afresh.
-        if (!PolicyLineage.includesVersion(policy.getPolicy(), version)
+        if (!PolicyLineage.includesVersion(policy.getSettings(), version)
                 && !(hello.hasWorker() && hello.getClusterId().isEmpty() && rollbackDetector.isOverruled(version))) {
             return "the node has revision " + version.getRevision() + ", which the history of " + context.getLeaderId()
                     + " up to revision " + policy.getRevision()
@@ -164,7 +165,7 @@ final class SessionRegistry {
     void deliverMessage(NodeConnection session, NodeMessage message) {
         if (message.hasLease()
                 && !PolicyLineage.includesVersion(
-                        getPolicy().getPolicy(), message.getLease().getPolicyVersion())) {
+                        getPolicy().getSettings(), message.getLease().getPolicyVersion())) {
             // A peer has relayed a policy that this leader lacks. It confirms nothing, and the next hello shows it.
             session.close();
         } else if (isCurrent(session)) {

@@ -135,7 +135,7 @@ final class GatewayNode extends Node {
     /** The gateway must be stopped. A copy of a directory has another storage id, and is not resumable. */
     void replaceDisk(Policy policy) {
         previousDisk = disk;
-        disk = new StoredPolicy(++lastStorageId, policy, false);
+        disk = new StoredPolicy(++lastStorageId, new PolicySnapshot(policy), false);
     }
 
     /** The gateway must be stopped. Its next process uses the directory that was last replaced. */
@@ -151,7 +151,7 @@ final class GatewayNode extends Node {
     }
 
     Policy getStoredPolicy() {
-        return disk.policy();
+        return disk.policy().toPolicy();
     }
 
     @Override
@@ -272,7 +272,7 @@ final class GatewayNode extends Node {
         }
 
         @Override
-        public void storePolicy(Policy policy, boolean resumable, Runnable onStored) {
+        public void storePolicy(PolicySnapshot policy, boolean resumable, Runnable onStored) {
             if (diskStalled) {
                 return;
             }

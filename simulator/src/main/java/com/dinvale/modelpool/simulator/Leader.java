@@ -280,7 +280,7 @@ final class Leader implements PolicyLog, LeaderHost {
 
     @Override
     public Policy getPolicy() {
-        return state.policy().getPolicy();
+        return state.policy().getSettings();
     }
 
     @Override
@@ -302,8 +302,9 @@ final class Leader implements PolicyLog, LeaderHost {
     public void updatePolicy(String summary, UnaryOperator<Policy> change, Consumer<Boolean> callback) {
         queueWrite(
                 () -> {
-                    Policy changed = change.apply(getPolicy());
-                    return changed.equals(getPolicy())
+                    Policy current = state.policy().toPolicy();
+                    Policy changed = change.apply(current);
+                    return changed.equals(current)
                             ? null
                             : StateCommand.newBuilder()
                                     .setPolicyUpdate(new PolicySnapshot(changed.toBuilder()

@@ -130,7 +130,7 @@ final class PinnedReplicaChecker {
     private boolean isPreemptionNecessary(
             String workerId, ModelPolicy victim, PolicySnapshot policy, ClusterInspector inspector) {
         List<ClusterInspector.WorkerView> workers = inspector.listWorkers();
-        List<ModelPolicy> incomplete = policy.getPolicy().getModelsList().stream()
+        List<ModelPolicy> incomplete = policy.listModels().stream()
                 .filter(model -> model.getPriority() == Priority.CRITICAL && !isReserveWhole(model, workers))
                 .toList();
         if (victim.getPriority() == Priority.CRITICAL || incomplete.isEmpty()) {
@@ -146,7 +146,7 @@ final class PinnedReplicaChecker {
                 .count();
         return (failure != null && failure.ageSeconds() <= FAILURE_EXPIRY_SECONDS)
                 || destinationCount
-                        <= policy.getPolicy().getModelsList().stream()
+                        <= policy.listModels().stream()
                                 .mapToDouble(model -> countUnplacedParts(
                                         model, workers, model.equals(victim) || incomplete.contains(model)))
                                 .sum();

@@ -93,7 +93,7 @@ final class PromiseChecker {
     }
 
     void recordPolicyInUse(PolicySnapshot policy) {
-        for (ModelPolicy model : policy.getPolicy().getModelsList()) {
+        for (ModelPolicy model : policy.listModels()) {
             if (model.getPriority() != Priority.CRITICAL
                     && quotaExpiryNanos.put(
                                     new Quota(model.getName(), model.getQuotaRate(), model.getQuotaBurst()),

@@ -58,7 +58,7 @@ class GatewayPoolTest {
     }
 
     private List<String> listRegisteredIds() {
-        return world.log.getState().policy().getPolicy().getGatewaysList().stream()
+        return world.log.getState().policy().getSettings().getGatewaysList().stream()
                 .map(GatewayMember::getId)
                 .toList();
     }

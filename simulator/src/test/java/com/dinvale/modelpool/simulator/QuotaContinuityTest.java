@@ -53,7 +53,7 @@ class QuotaContinuityTest {
         GatewayNode aggregator = world.gateways.getFirst();
         sendRequests(List.of(aggregator), 1000, 3);
         for (GatewayNode lender : world.gateways.subList(1, 3)) {
-            Policy policy = lender.getCoordinator().getPolicy().getPolicy();
+            Policy policy = lender.getCoordinator().getPolicy().toPolicy();
             lender.getQuotas()
                     .onPolicy(
                             new PolicySnapshot(policy.toBuilder().clearModels().build()), true);

@@ -284,11 +284,11 @@ public final class WorkerNode implements RunningNode {
             return NodeHello.newBuilder()
                     .setNodeId(node.id())
                     .setIncarnation(incarnation)
-                    .setClusterId(core.getPolicy().getPolicy().getClusterId())
+                    .setClusterId(core.getPolicy().getSettings().getClusterId())
                     .setPolicyVersion(
                             getPolicyRevision() == 0
                                     ? versionStore.getInitialVersion()
-                                    : PolicyLineage.getVersion(core.getPolicy().getPolicy()))
+                                    : PolicyLineage.getVersion(core.getPolicy().getSettings()))
                     .setWorker(spec)
                     .build();
         }
@@ -330,7 +330,7 @@ public final class WorkerNode implements RunningNode {
 
         @Override
         public void onPolicyApplied() {
-            versionStore.storeVersion(PolicyLineage.getVersion(core.getPolicy().getPolicy()));
+            versionStore.storeVersion(PolicyLineage.getVersion(core.getPolicy().getSettings()));
             sendToLeader(NodeMessage.newBuilder());
         }
 

@@ -40,7 +40,7 @@ public final class PoolDiff {
                 before.compareModels(after).changed(),
                 after.compareModels(before).changed()));
         lines.addAll(TenantSchema.describeChanges(
-                before.getPolicy().getTenantsList(), after.getPolicy().getTenantsList()));
+                before.getSettings().getTenantsList(), after.getSettings().getTenantsList()));
         return lines;
     }
 

@@ -22,10 +22,10 @@ import tools.jackson.databind.JsonNode;
  */
 record Backup(long epoch, ReplicatedState state) {
     Map<String, Object> formatTree() {
-        byte[] bytes = state.message().toBuilder().clearWorkers().build().toByteArray();
+        byte[] bytes = state.toMessage().toBuilder().clearWorkers().build().toByteArray();
         Map<String, Object> tree = new LinkedHashMap<>();
         tree.put("format_version", ReplicatedState.FORMAT_VERSION);
-        tree.put("cluster_id", state.policy().getPolicy().getClusterId());
+        tree.put("cluster_id", state.policy().getSettings().getClusterId());
         tree.put("epoch", epoch);
         tree.put("revision", state.policy().getRevision());
         tree.put("checksum", computeChecksum(bytes));
@@ -52,7 +52,7 @@ record Backup(long epoch, ReplicatedState state) {
 
     /** Returns the models to apply to {@code current}. Throws if the backup itself proves that it needs {@code reapprove}. */
     List<ModelPolicy> selectModels(ReplicatedState current, boolean reapprove) {
-        List<ModelPolicy> models = state.migratedPolicy().getPolicy().getModelsList();
+        List<ModelPolicy> models = state.migratedPolicy().listModels();
         new PoolChange(models, OptionalLong.empty(), true, reapprove)
                 .checkPreconditions(current.policy(), BackupMerge.listRevocations(current, state));
         return models;

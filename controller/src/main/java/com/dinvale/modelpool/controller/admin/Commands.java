@@ -8,7 +8,6 @@ import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
-import com.dinvale.modelpool.api.proto.Revocation;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates log entries. */
 public final class Commands {
     /** A whole policy must fit one link message, with room for what revocations and the leader's own changes add. */
-    private static final int MAX_POLICY_BYTES = 64 << 20;
+    static final int MAX_POLICY_BYTES = 64 << 20;
 
     private static final int MAX_HISTORY_LINES = 20;
     private static final int MAX_LINE_LENGTH = 300;
@@ -34,57 +33,54 @@ public final class Commands {
                 .setSummary(abbreviateLine(summary));
     }
 
-    /** Returns the command that makes {@code changed} the next revision, or null if it equals {@code current}. */
-    public static StateCommand.@Nullable Builder createPolicyChange(
-            PolicySnapshot current, Policy changed, Author author, String summary) {
-        PolicySnapshot next = changed.getModelsList().equals(current.getPolicy().getModelsList())
-                ? current.replaceSettings(changed.toBuilder())
-                : new PolicySnapshot(changed);
-        return createPolicyChange(current, next, author, summary);
+    /** Returns the command that gives the next revision {@code settings}, or null if {@code current} has them. */
+    public static StateCommand.@Nullable Builder createSettingsChange(
+            PolicySnapshot current, Policy settings, Author author, String summary) {
+        return createPolicyChange(current, current.replaceSettings(settings.toBuilder()), author, summary);
     }
 
-    /** As the other overload. If {@code changed} is derived from {@code current}, the cost follows what has changed. */
+    /**
+     * Returns the command that makes {@code changed} the next revision, or null if it equals {@code current}. If one is
+     * derived from the other, the cost follows what has changed.
+     */
     public static StateCommand.@Nullable Builder createPolicyChange(
             PolicySnapshot current, PolicySnapshot changed, Author author, String summary) {
         long revision = current.getRevision() + 1;
-        ModelChanges changes = changed.compareModels(current);
-        List<ModelPolicy> changedModels = changes.changed().stream()
-                .map(model -> ModelEntry.assignRevision(model, current.findModel(model.getName()), revision))
-                .filter(model -> !model.equals(current.findModel(model.getName())))
-                .toList();
-        Policy.Builder settings =
-                extractSettings(changed).setClusterId(current.getPolicy().getClusterId());
-        if (changedModels.isEmpty()
-                && changes.removed().isEmpty()
-                && settings.build().equals(extractSettings(current).build())) {
+        PolicySnapshot next = changed.changeModels(
+                        changed.compareModels(current).changed().stream()
+                                .map(model ->
+                                        ModelEntry.assignRevision(model, current.findModel(model.getName()), revision))
+                                .toList(),
+                        List.of())
+                .replaceSettings(changed.getSettings().toBuilder()
+                        .setClusterId(current.getSettings().getClusterId())
+                        .setRevision(revision));
+        ModelChanges changes = next.compareModels(current);
+        if (changes.isEmpty()
+                && next.hasSameKeys(current)
+                && next.getSettings().toBuilder()
+                        .setRevision(current.getRevision())
+                        .build()
+                        .equals(current.getSettings())) {
             return null;
         }
-        List<Revocation> revocations = RecentRevocations.listRevocations(current, changed);
-        int sizeBytes = computeLimitedSize(changed.getPolicy());
-        if (sizeBytes > MAX_POLICY_BYTES
-                && sizeBytes > computeLimitedSize(current.getPolicy())
+        if (changed.getSizeBytes() > Math.max(MAX_POLICY_BYTES, current.getSizeBytes())
                 && !author.equals(Author.SYSTEM)
-                && !isRevocation(current, changed.getPolicy())) {
+                && !isRevocation(current, next)) {
             throw new ChangeRefusedException(
-                    "the policy would have " + sizeBytes + " bytes; the limit is " + MAX_POLICY_BYTES);
+                    "the policy would have " + changed.getSizeBytes() + " bytes; the limit is " + MAX_POLICY_BYTES);
         }
-        PolicyUpdate.Builder update = PolicyUpdate.newBuilder()
-                .setBaseRevision(current.getRevision())
-                .setPolicy(settings.setRevision(revision)
-                        .addAllModels(changedModels)
-                        .addAllRevokedDigestIds(RecentRevocations.listIds(revocations)))
-                .addAllRemovedModels(changes.listRemovedNames());
-        List<String> lines = PoolDiff.describeChanges(current, changed);
+        PolicyUpdate.Builder update = next.createUpdate(current).toBuilder();
+        update.getPolicyBuilder()
+                .clearRevokedDigestIds()
+                .addAllRevokedDigestIds(RecentRevocations.listIds(RecentRevocations.listRevocations(current, next)));
+        List<String> lines = PoolDiff.describeChanges(current, next);
         HistoryEntry.Builder entry = createHistoryEntry(author, summary);
         lines.stream().limit(MAX_HISTORY_LINES).map(Commands::abbreviateLine).forEach(entry::addChanges);
         if (lines.size() > MAX_HISTORY_LINES) {
             entry.addChanges("... and " + (lines.size() - MAX_HISTORY_LINES) + " more");
         }
         return StateCommand.newBuilder().setPolicyUpdate(update).setHistory(entry);
-    }
-
-    private static Policy.Builder extractSettings(PolicySnapshot policy) {
-        return policy.getPolicy().toBuilder().clearRevision().clearModels().clearRevokedDigestIds();
     }
 
     /** Returns the command that adds the revocations of {@code state} to its policy, or null if that has them all. */
@@ -97,21 +93,15 @@ public final class Commands {
                         .setHistory(createHistoryEntry(Author.SYSTEM, "list the revoked digests in the policy"));
     }
 
-    /** The revoked ids have a limit of their own, and no operator can remove them. */
-    private static int computeLimitedSize(Policy policy) {
-        return policy.getSerializedSize() - Long.BYTES * policy.getRevokedDigestIdsCount();
-    }
-
     /** Returns whether {@code next} has fewer approvals than {@code current}, and no further model. */
-    private static boolean isRevocation(PolicySnapshot current, Policy next) {
-        return countApprovals(next) < countApprovals(current.getPolicy())
-                && next.getModelsList().stream().allMatch(model -> current.findModel(model.getName()) != null);
+    private static boolean isRevocation(PolicySnapshot current, PolicySnapshot next) {
+        ModelChanges reversed = current.compareModels(next);
+        return reversed.removed().isEmpty()
+                && countApprovals(next.compareModels(current).changed()) < countApprovals(reversed.changed());
     }
 
-    private static int countApprovals(Policy policy) {
-        return policy.getModelsList().stream()
-                .mapToInt(ModelPolicy::getApprovedCount)
-                .sum();
+    private static int countApprovals(List<ModelPolicy> models) {
+        return models.stream().mapToInt(ModelPolicy::getApprovedCount).sum();
     }
 
     private static String abbreviateLine(String line) {

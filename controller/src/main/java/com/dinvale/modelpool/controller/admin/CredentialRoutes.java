@@ -2,11 +2,11 @@ package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.ClientKey;
-import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
@@ -22,7 +22,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Named admin tokens and client keys. A secret appears only in the reply that creates it; the state has its hash. */
 public final class CredentialRoutes {
-    private static final int MAX_CREDENTIALS = 1000;
+    private static final int MAX_TOKENS = 1000;
+    private static final int MAX_KEYS = PolicySnapshot.MAX_REPEATED_KEYS;
 
     private final StateWriter writer;
     private final StoreAccessRoutes storeRoutes;
@@ -58,7 +59,7 @@ public final class CredentialRoutes {
                 "/v1/keys",
                 _ -> CompletableFuture.completedFuture(Map.of(
                         "keys",
-                        writer.getState().policy().getPolicy().getClientKeysList().stream()
+                        writer.getState().policy().listKeys().stream()
                                 .map(key -> new KeyView(
                                         key.getName(),
                                         List.copyOf(key.getModelsList()),
@@ -106,13 +107,11 @@ public final class CredentialRoutes {
         }
         String secret = SecretFiles.generateToken();
         return writer.commitChange(request.author(), state -> {
-                    checkNewName(
-                            "token",
-                            name,
-                            state.message().getAdminTokensList().stream()
-                                    .filter(token -> !attempt.isUnshownSecret(token.getTokenSha256()))
-                                    .map(AdminToken::getName)
-                                    .toList());
+                    List<String> names = state.message().getAdminTokensList().stream()
+                            .filter(token -> !attempt.isUnshownSecret(token.getTokenSha256()))
+                            .map(AdminToken::getName)
+                            .toList();
+                    checkNewName("token", name, names.contains(name), names.size(), MAX_TOKENS);
                     return state.addTokenIds(StateCommand.newBuilder()
                             .setUnacknowledgedChange(
                                     attempt.createEntry().setSecretSha256(RootToken.hashSecret(secret)))
@@ -180,21 +179,18 @@ public final class CredentialRoutes {
                 .setAnyTenant(anyTenant.booleanValue(false))
                 .build();
         return writer.commitChange(request.author(), state -> {
-                    Policy policy = state.policy().getPolicy();
-                    List<ClientKey> retainedKeys = policy.getClientKeysList().stream()
-                            .filter(other -> !attempt.isUnshownSecret(other.getKeySha256()))
-                            .toList();
+                    PolicySnapshot policy = state.policy();
+                    ClientKey existing = policy.findKey(name);
+                    boolean repeated = existing != null && attempt.isUnshownSecret(existing.getKeySha256());
                     checkNewName(
                             "key",
                             name,
-                            retainedKeys.stream().map(ClientKey::getName).toList());
+                            existing != null && !repeated,
+                            policy.getKeyCount() - (repeated ? 1 : 0),
+                            MAX_KEYS);
                     return Objects.requireNonNull(Commands.createPolicyChange(
-                                    state.policy(),
-                                    policy.toBuilder()
-                                            .clearClientKeys()
-                                            .addAllClientKeys(retainedKeys)
-                                            .addClientKeys(key)
-                                            .build(),
+                                    policy,
+                                    policy.changeKeys(List.of(key), List.of()),
                                     request.author(),
                                     "create key " + name + " for " + models))
                             .setUnacknowledgedChange(attempt.createEntry().setSecretSha256(key.getKeySha256()));
@@ -208,34 +204,35 @@ public final class CredentialRoutes {
     private CompletableFuture<?> revokeKey(AdminRequest request) {
         String name = request.getParameter("name");
         AtomicBoolean known = new AtomicBoolean();
-        return writer.changePolicy(request.author(), "revoke key " + name, policy -> {
-                    List<ClientKey> remaining = policy.getClientKeysList().stream()
-                            .filter(key -> !key.getName().equals(name))
-                            .toList();
-                    known.set(remaining.size() < policy.getClientKeysCount());
-                    return policy.toBuilder()
-                            .clearClientKeys()
-                            .addAllClientKeys(remaining)
-                            .setHasRevokedClientKey(policy.getHasRevokedClientKey() || known.get())
-                            .build();
+        return writer.commitAndAcknowledge(request.author(), state -> {
+                    PolicySnapshot policy = state.policy();
+                    known.set(policy.findKey(name) != null);
+                    return known.get()
+                            ? Commands.createPolicyChange(
+                                    policy,
+                                    policy.changeKeys(List.of(), List.of(name))
+                                            .replaceSettings(policy.getSettings().toBuilder()
+                                                    .setHasRevokedClientKey(true)),
+                                    request.author(),
+                                    "revoke key " + name)
+                            : null;
                 })
-                .thenApply(revision -> {
+                .thenApply(state -> {
                     if (!known.get()) {
                         throw new AdminException(404, "there is no key '" + name + "'");
                     }
-                    return Map.of("revision", revision, "name", name);
+                    return Map.of("revision", state.policy().getRevision(), "name", name);
                 });
     }
 
-    private static void checkNewName(String kind, String name, List<String> existingNames) {
-        if (existingNames.contains(name)) {
+    private static void checkNewName(String kind, String name, boolean taken, int count, int maxCount) {
+        if (taken) {
             throw new ChangeRefusedException(
                     "there is already a " + kind + " '" + name
                             + "'; to rotate it, create one with another name and then revoke it; if its secret was never shown, revoke it and repeat the request");
         }
-        if (existingNames.size() >= MAX_CREDENTIALS) {
-            throw new ChangeRefusedException(
-                    "there are " + existingNames.size() + " " + kind + "s; the limit is " + MAX_CREDENTIALS);
+        if (count >= maxCount) {
+            throw new ChangeRefusedException("there are " + count + " " + kind + "s; the limit is " + maxCount);
         }
     }
 

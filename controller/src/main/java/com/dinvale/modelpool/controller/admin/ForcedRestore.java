@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.PolicyLineage;
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ClientKey;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.GatewayMember;
@@ -57,7 +58,7 @@ record ForcedRestore(
         checkDroppedChanges(surviving, stored, policy, warnings);
         boolean committed = majorityRunning
                 && surviving != null
-                && surviving.policy().getPolicy().equals(policy);
+                && surviving.policy().toPolicy().equals(policy);
         if (!committed && !gateways.provesNewest(policy)) {
             reportPossibleLoss(
                     "a digest, key or token may have been revoked after revision " + policy.getRevision()
@@ -79,10 +80,10 @@ record ForcedRestore(
                 .anyMatch(
                         revocation -> revocation.getRevision() > newest.policy().getRevision());
         boolean possibleCopy = stored.equals(backup)
-                && policy.equals(stored.policy().getPolicy())
+                && policy.equals(stored.policy().toPolicy())
                 && !gateways.policies().contains(policy);
         ControllerState.Builder next =
-                (possibleCopy ? clearGatewayAddresses(selected) : selected).message().toBuilder();
+                (possibleCopy ? clearGatewayAddresses(selected) : selected).toMessage().toBuilder();
         PolicyLineage.skipRevisionsAfter(next.getPolicyBuilder(), policy.getRevision());
         return new Selection(ReplicatedState.parseState(next.build()), revoking, warnings);
     }
@@ -98,7 +99,7 @@ record ForcedRestore(
     /** A backup of a cluster that neither a log nor a gateway holds may replace only an unused cluster. */
     private void checkBackupCluster(@Nullable ReplicatedState surviving, List<String> warnings) {
         List<Policy> policies = Stream.concat(
-                        Stream.ofNullable(surviving).map(state -> state.policy().getPolicy()),
+                        Stream.ofNullable(surviving).map(state -> state.policy().toPolicy()),
                         gateways.policies().stream())
                 .toList();
         if (backup == null
@@ -130,7 +131,7 @@ record ForcedRestore(
         }
         holders.addAll(gateways.listDivergentIds(policy));
         if (!holders.isEmpty()) {
-            List<String> sources = policy.equals(stored.policy().getPolicy())
+            List<String> sources = policy.equals(stored.policy().toPolicy())
                     ? List.of(stored.equals(backup) ? "the backup" : "the controllers' log")
                     : gateways.listHolderIds(policy);
             reportPossibleLoss(
@@ -141,7 +142,7 @@ record ForcedRestore(
                             + " --data-dir. Otherwise start any gateway that has those changes, or",
                     warnings);
         } else if (!PolicyLineage.hasAncestor(
-                policy, PolicyLineage.getVersion(stored.policy().getPolicy()))) {
+                policy, PolicyLineage.getVersion(stored.policy().getSettings()))) {
             warnings.add(
                     "the changes that the controllers committed after their rollback are dropped; see 'modelpool history'");
         }
@@ -152,7 +153,7 @@ record ForcedRestore(
                 && !PolicyLineage.hasAncestor(
                         policy,
                         PolicyLineage.getVersionAt(
-                                state.policy().getPolicy(), state.message().getFencedRevision()));
+                                state.policy().getSettings(), state.message().getFencedRevision()));
     }
 
     private static String formatNames(List<String> names) {
@@ -173,9 +174,9 @@ record ForcedRestore(
                         .allMatch(history::contains)) {
             return;
         }
-        Set<ClientKey> backupKeys = Set.copyOf(backup.policy().getPolicy().getClientKeysList());
+        Set<ClientKey> backupKeys = Set.copyOf(backup.policy().listKeys());
         List<String> names = Stream.concat(
-                        state.policy().getPolicy().getClientKeysList().stream()
+                        state.policy().listKeys().stream()
                                 .filter(key -> !backupKeys.contains(key))
                                 .map(key -> "key '" + key.getName() + "'"),
                         state.message().getAdminTokensList().stream()
@@ -213,7 +214,7 @@ record ForcedRestore(
      * The ids stay, so that a fence needs the same gateways. Those of this cluster report their addresses again.
      */
     private static ReplicatedState clearGatewayAddresses(ReplicatedState state) {
-        ControllerState.Builder next = state.message().toBuilder();
+        ControllerState.Builder next = state.toMessage().toBuilder();
         next.getPolicyBuilder().getGatewaysBuilderList().forEach(GatewayMember.Builder::clearLinkAddress);
         next.getPolicyBuilder().getPreviousGatewaysBuilderList().forEach(GatewayMember.Builder::clearLinkAddress);
         return ReplicatedState.parseState(next.build());
@@ -248,12 +249,12 @@ record ForcedRestore(
 
     /** Returns the policy whose history continues. That of another branch is preferred even if its revision is not higher. */
     private Policy selectPolicy(ReplicatedState stored) {
-        Policy policy = stored.policy().getPolicy();
+        Policy policy = stored.policy().toPolicy();
         return gateways.listPoliciesOutside(policy).stream().findFirst().orElse(policy);
     }
 
     private static ReplicatedState applyGatewayPolicy(ReplicatedState stored, Policy source) {
-        if (source.equals(stored.policy().getPolicy())) {
+        if (source.equals(stored.policy().toPolicy())) {
             return stored;
         }
         Policy policy = source.toBuilder()
@@ -270,7 +271,7 @@ record ForcedRestore(
     }
 
     private ReplicatedState restoreModels(ReplicatedState newest, ReplicatedState source) {
-        Policy restored = source.migratedPolicy().getPolicy();
+        Policy restored = source.migratedPolicy().toPolicy();
         try {
             new PoolChange(restored.getModelsList(), OptionalLong.empty(), true, reapprove)
                     .checkPreconditions(newest.policy(), newest.message().getRevocationsList());
@@ -281,12 +282,12 @@ record ForcedRestore(
         }
         StateCommand.Builder command = Commands.createPolicyChange(
                 newest.policy(),
-                newest.policy().getPolicy().toBuilder()
+                new PolicySnapshot(newest.policy().toPolicy().toBuilder()
                         .clearModels()
                         .addAllModels(restored.getModelsList())
                         .clearTenants()
                         .addAllTenants(restored.getTenantsList())
-                        .build(),
+                        .build()),
                 Author.ROOT,
                 "restore the models of revision " + restored.getRevision());
         return command == null
@@ -295,6 +296,6 @@ record ForcedRestore(
     }
 
     private static String getClusterId(ReplicatedState state) {
-        return state.policy().getPolicy().getClusterId();
+        return state.policy().getSettings().getClusterId();
     }
 }

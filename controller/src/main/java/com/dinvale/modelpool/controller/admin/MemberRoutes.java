@@ -121,7 +121,7 @@ public final class MemberRoutes {
     private static EpochView describeEpoch(RaftGroupSpec group, ReplicatedState state) {
         return describeEpoch(GroupOrigin.newBuilder()
                 .setGroup(group)
-                .setState(state.message())
+                .setState(state.toMessage())
                 .build());
     }
 

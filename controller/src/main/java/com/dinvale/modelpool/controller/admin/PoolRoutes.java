@@ -116,7 +116,7 @@ public final class PoolRoutes {
                 return createChange(
                         request,
                         backup.selectModels(state, request.hasFlag("reapprove")),
-                        backup.state().policy().getPolicy().getTenantsList(),
+                        backup.state().policy().getSettings().getTenantsList(),
                         backup.state(),
                         new ChangeScope.WholePool());
             });
@@ -142,8 +142,8 @@ public final class PoolRoutes {
                 .thenApplyAsync(
                         state -> new PoolFile(
                                         OptionalLong.of(state.policy().getRevision()),
-                                        state.policy().getPolicy().getModelsList(),
-                                        state.policy().getPolicy().getTenantsList())
+                                        state.policy().listModels(),
+                                        state.policy().getSettings().getTenantsList())
                                 .formatTree(),
                         executor);
     }
@@ -356,9 +356,9 @@ public final class PoolRoutes {
                     change.checkPreconditions(current, state.message().getRevocationsList());
                     PolicySnapshot next =
                             change.applyModels(current, lookup.collectArtifacts(change, current, clock.getAsLong()));
-                    List<ModelPolicy> models = next.getPolicy().getModelsList();
-                    if (next.compareModels(current).changed().stream().anyMatch(PoolRoutes::hasReserve)) {
-                        reserveCheck.accept(state, models);
+
+                    if (next.compareModels(current).changed().stream().anyMatch(PolicySnapshot::hasReserve)) {
+                        reserveCheck.accept(state, next.listReservedModels());
                     }
                     changes.addAll(PoolDiff.describeChanges(current, next));
                     StateCommand.Builder command = Commands.createPolicyChange(
@@ -392,10 +392,6 @@ public final class PoolRoutes {
                                                 ADMIN.capacityRetryDelay().toMillis(), TimeUnit.MILLISECONDS, loop));
                     default -> CompletableFuture.failedFuture(failure);
                 });
-    }
-
-    private static boolean hasReserve(ModelPolicy model) {
-        return model.getReserveReplicas() > 0 || model.getReserveSlots() > 0;
     }
 
     /** Returns the revision that the next change of the same scope takes as {@code If-Match}. */

@@ -2,8 +2,8 @@ package com.dinvale.modelpool.controller.admin;
 
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
 
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
-import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.core.policy.PoolChange;
@@ -79,12 +79,13 @@ public final class RestoreRoute {
             }
             warnings.add(message);
         }
-        warnings.addAll(checkArtifacts(origin.getState().getPolicy()));
+        warnings.addAll(
+                checkArtifacts(Objects.requireNonNull(selection.get()).state().policy()));
         return MemberRoutes.describeEpoch(origin, warnings);
     }
 
     /** Returns warnings, because a restore must work without the store, and workers may have a deleted artifact cached. */
-    private List<String> checkArtifacts(Policy policy) {
+    private List<String> checkArtifacts(PolicySnapshot policy) {
         Set<String> missing = new TreeSet<>(PoolChange.indexArtifacts(policy).keySet());
         try {
             missing.removeAll(store.findArtifacts(List.copyOf(missing))

@@ -39,12 +39,12 @@ public interface StateWriter {
                         awaitAcknowledgement(state.policy().getRevision()).thenApply(_ -> state));
     }
 
-    /** Commits {@code change} of the newest policy, and completes with its revision when that may be acknowledged. */
+    /** Commits {@code change} of the newest settings, and completes with its revision when that may be acknowledged. */
     default CompletableFuture<Long> changePolicy(Author author, String summary, UnaryOperator<Policy> change) {
         return commitAndAcknowledge(
                         author,
-                        state -> Commands.createPolicyChange(
-                                state.policy(), change.apply(state.policy().getPolicy()), author, summary))
+                        state -> Commands.createSettingsChange(
+                                state.policy(), change.apply(state.policy().getSettings()), author, summary))
                 .thenApply(state -> state.policy().getRevision());
     }
 }

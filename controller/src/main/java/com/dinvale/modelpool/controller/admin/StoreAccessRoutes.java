@@ -7,7 +7,6 @@ import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.core.lease.LeaseTiming;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
-import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.NodeLoop;
 import java.nio.file.Path;
@@ -95,9 +94,7 @@ public final class StoreAccessRoutes {
                         grant -> readSettledState(request.author())
                                 .thenApplyAsync(
                                         state -> {
-                                            if (PoolChange.indexArtifacts(
-                                                            state.policy().getPolicy())
-                                                    .containsKey(digest)) {
+                                            if (state.policy().findArtifact(digest) != null) {
                                                 throw new ChangeRefusedException(
                                                         digest + " is approved; revoke it first");
                                             }

@@ -93,7 +93,7 @@ final class ConsoleRoutes {
                         traffic -> new Overview(
                                 context.getLeaderId(),
                                 policy.getRevision(),
-                                policy.getPolicy().getModelsCount(),
+                                policy.getModelCount(),
                                 summary.workersByState(),
                                 traffic,
                                 traffic.problems().models().stream()
@@ -144,7 +144,7 @@ final class ConsoleRoutes {
         ClusterInspector.Summary summary = placement.getSummary();
         return source.readHistory(history -> history.rankModels(
                 (names.isEmpty()
-                                ? policy.getPolicy().getModelsList().stream().map(ModelPolicy::getName)
+                                ? policy.listModels().stream().map(ModelPolicy::getName)
                                 : names.stream().distinct().filter(name -> policy.findModel(name) != null))
                         .filter(name -> name.contains(search)),
                 limit,

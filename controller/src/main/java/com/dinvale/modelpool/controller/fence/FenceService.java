@@ -143,7 +143,7 @@ public final class FenceService implements LeaderService {
     public void onMessage(NodeSession session, NodeMessage message) {
         String clusterId = message.getLease().getPolicyVersion().getClusterId();
         if (!clusterId.isEmpty()
-                && !clusterId.equals(context.getPolicy().getPolicy().getClusterId())) {
+                && !clusterId.equals(context.getPolicy().getSettings().getClusterId())) {
             // The gateway has got that policy since its hello. Its next hello is refused with the cause.
             session.close();
         } else if (message.hasLease() && session.getHello().hasGateway()) {
@@ -181,7 +181,7 @@ public final class FenceService implements LeaderService {
 
         @Override
         public Policy getPolicy() {
-            return context.getPolicy().getPolicy();
+            return context.getPolicy().getSettings();
         }
 
         @Override

@@ -224,7 +224,7 @@ final class PlacementRoutes {
 
     /** A cordon outlives the leader that knew its worker. */
     private void requireKnown(String id) {
-        if (!context.getPolicy().getPolicy().getCordonedWorkersList().contains(id)) {
+        if (!context.getPolicy().getSettings().getCordonedWorkersList().contains(id)) {
             getWorker(id);
         }
     }

@@ -161,7 +161,7 @@ public final class EpochOperations {
             ReplicatedState state,
             long minimumEpoch,
             HistoryEntry entry) {
-        Policy policy = state.policy().getPolicy();
+        Policy policy = state.policy().getSettings();
         Stream<Long> promisedEpochs = Stream.concat(
                         statuses.values().stream().map(MemberStatus::getPromise),
                         supervisor.getNodes().listHellos().stream().map(NodeHello::getPromise))

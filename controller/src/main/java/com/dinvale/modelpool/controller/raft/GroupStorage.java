@@ -206,7 +206,7 @@ record GroupStorage(Path directory, GroupOrigin origin) {
 
     ControllerState readLastState() {
         try {
-            return readLogEnd().state().message();
+            return readLogEnd().state().toMessage();
         } catch (IOException e) {
             throw new OperationFailedException(
                     "cannot read the log in " + directory + ": " + ErrorMessages.describeError(e), e);

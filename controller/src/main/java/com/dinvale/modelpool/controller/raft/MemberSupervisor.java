@@ -189,7 +189,7 @@ public final class MemberSupervisor implements AutoCloseable {
         if (member.getState().message().hasSuccessor()) {
             // Gives the reply to the change of members time to leave.
             LockSupport.parkNanos(RAFT.runningPeriod().toNanos());
-            ControllerState sealed = member.getState().message();
+            ControllerState sealed = member.getState().toMessage();
             epochTracker.beginEpoch(
                     GroupOrigin.newBuilder()
                             .setGroup(sealed.getSuccessor())

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller.raft;
 
+import com.dinvale.modelpool.api.RecentPolicies;
 import com.dinvale.modelpool.api.StateFiles;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.StateCommand;
@@ -31,6 +32,7 @@ final class PolicyStateMachine extends BaseStateMachine {
     private static final Message ACCEPTED = Message.valueOf("accepted");
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final RecentPolicies recentPolicies = new RecentPolicies();
     private Path snapshotDirectory = Path.of("");
     /** Holds the snapshots that are being received, and those whose transfer was abandoned. */
     private Path transferDirectory = Path.of("");
@@ -43,6 +45,12 @@ final class PolicyStateMachine extends BaseStateMachine {
 
     PolicyStateMachine(ControllerState initialState) {
         state = ReplicatedState.parseState(initialState);
+        recentPolicies.addPolicy(state.policy(), 0);
+    }
+
+    /** Followers keep them too, so that a new leader can send differences. */
+    RecentPolicies getRecentPolicies() {
+        return recentPolicies;
     }
 
     ReplicatedState getState() {
@@ -67,6 +75,9 @@ final class PolicyStateMachine extends BaseStateMachine {
             throw new IllegalStateException("log entry " + entry.getIndex() + " is malformed", e);
         }
         if (next != null) {
+            if (next.policy().getRevision() != state.policy().getRevision()) {
+                recentPolicies.addPolicy(next.policy(), entry.getSerializedSize());
+            }
             state = next;
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
@@ -97,6 +108,8 @@ final class PolicyStateMachine extends BaseStateMachine {
                                 StateFiles.syncPath(snapshotDirectory.resolve(".."));
                                 state = ReplicatedState.parseSnapshot(
                                         StateFiles.readMessage(file, ControllerState.parser()), snapshot.getIndex());
+                                recentPolicies.addPolicy(
+                                        state.policy(), state.policy().getSizeBytes());
                                 setLastAppliedTermIndex(snapshot.getTermIndex());
                             }
                         },

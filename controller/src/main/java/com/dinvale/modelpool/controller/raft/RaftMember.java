@@ -3,6 +3,7 @@ package com.dinvale.modelpool.controller.raft;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
 
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.RecentPolicies;
 import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
@@ -182,6 +183,10 @@ public final class RaftMember implements AutoCloseable {
     /** Returns the applied state, which is committed but may be stale. */
     public ReplicatedState getState() {
         return stateMachine.getState();
+    }
+
+    public RecentPolicies getRecentPolicies() {
+        return stateMachine.getRecentPolicies();
     }
 
     /** Returns the id of the leader as far as this member knows; empty if it knows none. */

@@ -77,7 +77,7 @@ final class RecoveryDriver {
     private ControllerState readLogState(MemberStatus self) {
         RaftMember member = supervisor.findMember();
         if (member != null && member.getLeaderId().equals(id)) {
-            return member.getState().message();
+            return member.getState().toMessage();
         }
         if (cachedState == null
                 || cachedState.owner().getStartToken() != self.getStartToken()

@@ -1,10 +1,10 @@
 package com.dinvale.modelpool.controller.store;
 
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
-import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.StoreUpload;
 import com.dinvale.modelpool.api.proto.TrackerReply;
 import com.dinvale.modelpool.artifact.ArtifactStore;
@@ -87,7 +87,7 @@ public final class StoreMaintenance implements LeaderService {
         CompletableFuture.supplyAsync(
                         () -> {
                             store.registerCluster(registrationId);
-                            return findLoss(state.policy().getPolicy());
+                            return findLoss(state.policy());
                         },
                         executor)
                 .thenAcceptAsync(this::requestUploads, loop)
@@ -106,7 +106,7 @@ public final class StoreMaintenance implements LeaderService {
                         loop);
     }
 
-    private Loss findLoss(Policy policy) {
+    private Loss findLoss(PolicySnapshot policy) {
         if (!(store instanceof StoreClient)) {
             return new Loss(List.of(), "");
         }

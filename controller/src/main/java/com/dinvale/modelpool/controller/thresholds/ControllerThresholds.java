@@ -16,7 +16,7 @@ public final class ControllerThresholds {
             /* batchCount= */ 16,
             /* minBatchSize= */ 24,
             /* batchInterval= */ Duration.ofMillis(20),
-            /* retainedPolicyCount= */ 16,
+
             /* maxQueuedBytes= */ 16 << 20);
     public static final Raft RAFT = new Raft(
             /* leadershipCheckPeriod= */ Duration.ofMillis(20),
@@ -68,7 +68,6 @@ public final class ControllerThresholds {
      *     are busy together, no hedge finds a free one (journal/fault-stalls.md)
      * @param minBatchSize a small pool needs fewer batches
      * @param batchInterval the time between two batches
-     * @param retainedPolicyCount a gateway that is further behind gets the whole policy instead of a difference
      * @param maxQueuedBytes bounds the encoded size of the received messages that wait for the event loop
      */
     public record Sessions(
@@ -83,7 +82,7 @@ public final class ControllerThresholds {
             int batchCount,
             int minBatchSize,
             Duration batchInterval,
-            int retainedPolicyCount,
+
             int maxQueuedBytes) {}
 
     /**

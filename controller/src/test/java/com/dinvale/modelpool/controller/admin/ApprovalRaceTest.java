@@ -102,12 +102,12 @@ class ApprovalRaceTest implements StateWriter {
         lookupStarted.join();
         clockNanos.addAndGet(TimeUnit.SECONDS.toNanos(2));
         (laterCallChangesThePool ? approveDigests() : approveDigests(OLD)).join();
-        Policy acknowledged = state.policy().getPolicy();
+        Policy acknowledged = state.policy().toPolicy();
 
         lookupReleased.complete(true);
 
         assertThatThrownBy(abandoned::join).hasMessageContaining("nothing has changed");
-        assertThat(state.policy().getPolicy()).isEqualTo(acknowledged);
+        assertThat(state.policy().toPolicy()).isEqualTo(acknowledged);
         approveDigests(NEW).join();
         assertThat(state.policy().findApproval("model", NEW)).isNotNull();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.dinvale.modelpool.api.PolicyLineage;
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ControllerState;
@@ -45,7 +46,7 @@ class ForcedRestoreTest {
         ReplicatedState state = ReplicatedState.parseState(ReplicatedState.createInitial("cluster", ENTRY));
         state = changePolicy(
                 state,
-                state.policy().getPolicy().toBuilder()
+                state.policy().toPolicy().toBuilder()
                         .addGateways(GatewayMember.newBuilder().setId("gateway").setLinkAddress("original:8001")),
                 "register");
         state = approveOnly(approveOnly(state, "revoked-before"), "revoked-after");
@@ -74,7 +75,7 @@ class ForcedRestoreTest {
         ForcedRestore.Selection selection =
                 new ForcedRestore(backup, pollGateway(recovered), true, false, false).selectState(recovered, true);
 
-        ControllerState state = selection.state().message();
+        ControllerState state = selection.state().toMessage();
         assertThat(state.getAdminTokensList()).containsExactly(createToken("valid"));
         assertThat(state.getHistoryList()).containsAll(backup.message().getHistoryList());
         assertThat(state.getRevocationsList())
@@ -98,7 +99,7 @@ class ForcedRestoreTest {
                 .selectState(null, false)
                 .state();
 
-        assertThat(copy.policy().getPolicy().getGatewaysList())
+        assertThat(copy.policy().getSettings().getGatewaysList())
                 .containsExactly(GatewayMember.newBuilder().setId("gateway").build());
     }
 
@@ -191,7 +192,7 @@ class ForcedRestoreTest {
     }
 
     private static ReplicatedState beginSegment(ReplicatedState state, long segmentId) {
-        ControllerState.Builder next = state.message().toBuilder();
+        ControllerState.Builder next = state.toMessage().toBuilder();
         PolicyLineage.extendLineage(next.getPolicyBuilder(), segmentId, false);
         return ReplicatedState.parseState(next.build());
     }
@@ -199,8 +200,7 @@ class ForcedRestoreTest {
     @Test
     void poolFileNeedsReapproveAfterARestoreWithoutAFile() {
         ReplicatedState recovered = restoreWithoutFile();
-        PoolChange change =
-                new PoolChange(backup.policy().getPolicy().getModelsList(), OptionalLong.empty(), true, false);
+        PoolChange change = new PoolChange(backup.policy().listModels(), OptionalLong.empty(), true, false);
 
         assertThatThrownBy(() -> change.checkPreconditions(
                         recovered.policy(), recovered.message().getRevocationsList()))
@@ -213,8 +213,7 @@ class ForcedRestoreTest {
             newest = approveOnly(newest, "version-" + index);
         }
         ReplicatedState recovered = restoreWithoutFile();
-        PoolChange change =
-                new PoolChange(backup.policy().getPolicy().getModelsList(), OptionalLong.empty(), true, false);
+        PoolChange change = new PoolChange(backup.policy().listModels(), OptionalLong.empty(), true, false);
 
         assertThat(catchThrowable(() -> change.checkPreconditions(
                         recovered.policy(), recovered.message().getRevocationsList())))
@@ -224,7 +223,7 @@ class ForcedRestoreTest {
 
     @Test
     void revocationThatOnlyTheLogHasReachesTheGateways() {
-        ControllerState.Builder unlisted = newest.message().toBuilder();
+        ControllerState.Builder unlisted = newest.toMessage().toBuilder();
         unlisted.getPolicyBuilder().clearRevokedDigestIds();
         ReplicatedState state = ReplicatedState.parseState(unlisted.build());
         newest = state.applyCommand(Commands.createRevocationListing(state).build());
@@ -232,8 +231,7 @@ class ForcedRestoreTest {
         ReplicatedState recovered = restoreWithoutFile();
 
         assertThat(Commands.createRevocationListing(newest)).isNull();
-        assertThatThrownBy(() -> new PoolChange(
-                                backup.policy().getPolicy().getModelsList(), OptionalLong.empty(), true, false)
+        assertThatThrownBy(() -> new PoolChange(backup.policy().listModels(), OptionalLong.empty(), true, false)
                         .checkPreconditions(recovered.policy(), List.of()))
                 .hasMessageContainingAll("revoked-after", "needs reapprove");
     }
@@ -256,7 +254,7 @@ class ForcedRestoreTest {
     }
 
     private static ModelPolicy getModel(ReplicatedState state) {
-        return state.migratedPolicy().getPolicy().getModels(0);
+        return state.migratedPolicy().toPolicy().getModels(0);
     }
 
     private static ReplicatedState activateDigest(ReplicatedState state, String digest) {
@@ -264,10 +262,7 @@ class ForcedRestoreTest {
         List.of("stable", "candidate")
                 .forEach(name -> model.addApprovedBuilder().setDigest(name));
         StateCommand.Builder command = Commands.createPolicyChange(
-                state.policy(),
-                state.policy().getPolicy().toBuilder().setModels(0, model).build(),
-                Author.ROOT,
-                "apply");
+                state.policy(), state.policy().changeModels(List.of(model.build()), List.of()), Author.ROOT, "apply");
         return state.applyCommand(state.completeCommand(command).build());
     }
 
@@ -328,18 +323,18 @@ class ForcedRestoreTest {
     }
 
     private static GatewayPoll pollGateway(ReplicatedState state) {
-        return new GatewayPoll(List.of(state.policy().getPolicy()), List.of(createAnswer("gateway", state, true)));
+        return new GatewayPoll(List.of(state.policy().toPolicy()), List.of(createAnswer("gateway", state, true)));
     }
 
     private static GatewayPoll pollGatewayAndWorker(ReplicatedState gatewayState, ReplicatedState workerState) {
         return new GatewayPoll(
-                List.of(gatewayState.policy().getPolicy()),
+                List.of(gatewayState.policy().toPolicy()),
                 List.of(createAnswer("gateway", gatewayState, true), createAnswer("worker", workerState, false)));
     }
 
     private static GatewayPoll.Answer createAnswer(String nodeId, ReplicatedState state, boolean caughtUp) {
         return new GatewayPoll.Answer(
-                nodeId, PolicyLineage.getVersion(state.policy().getPolicy()), caughtUp);
+                nodeId, PolicyLineage.getVersion(state.policy().toPolicy()), caughtUp);
     }
 
     private static AdminToken createToken(String name) {
@@ -352,7 +347,7 @@ class ForcedRestoreTest {
     private static ReplicatedState approveOnly(ReplicatedState state, String digest) {
         return changePolicy(
                 state,
-                state.policy().getPolicy().toBuilder()
+                state.policy().toPolicy().toBuilder()
                         .clearModels()
                         .addModels(ModelPolicy.newBuilder()
                                 .setName("triage")
@@ -362,7 +357,8 @@ class ForcedRestoreTest {
     }
 
     private static ReplicatedState changePolicy(ReplicatedState state, Policy.Builder policy, String summary) {
-        return state.applyCommand(Commands.createPolicyChange(state.policy(), policy.build(), Author.ROOT, summary)
-                .build());
+        return state.applyCommand(
+                Commands.createPolicyChange(state.policy(), new PolicySnapshot(policy.build()), Author.ROOT, summary)
+                        .build());
     }
 }

@@ -87,7 +87,7 @@ class ModelRoutesTest implements StateWriter {
                         .asLong())
                 .isEqualTo(4);
 
-        assertThat(state.policy().getPolicy().getModelsList())
+        assertThat(state.policy().listModels())
                 .extracting(ModelPolicy::getQuotaRate)
                 .containsExactly(5.0, 7.0);
         assertThat(lastPolicyCommand.getPolicyUpdate().getPolicy().getModelsList())
@@ -135,9 +135,7 @@ class ModelRoutesTest implements StateWriter {
     void deletionRevokesTheDigestsBehindAFence() {
         sendRequest("DELETE", "/v1/pool/models/a", "2", "");
 
-        assertThat(state.policy().getPolicy().getModelsList())
-                .extracting(ModelPolicy::getName)
-                .containsExactly("b");
+        assertThat(state.policy().listModels()).extracting(ModelPolicy::getName).containsExactly("b");
         assertThat(state.message().getLastRevokingRevision()).isEqualTo(3);
         assertThatThrownBy(() -> sendRequest("DELETE", "/v1/pool/models/a", "", ""))
                 .hasMessageContaining("no model 'a'");
@@ -153,7 +151,7 @@ class ModelRoutesTest implements StateWriter {
 
         sendRequest("PUT", "/v1/pool?merge", "2", formatPool(formatModel("a", 'a', 5), formatModel("c", 'c', 3)));
 
-        assertThat(state.policy().getPolicy().getModelsList())
+        assertThat(state.policy().listModels())
                 .extracting(ModelPolicy::getQuotaRate)
                 .containsExactly(5.0, 7.0, 3.0);
         assertStale("PUT", "/v1/pool?merge", "2", formatPool(formatModel("b", 'b', 9)));
@@ -168,7 +166,7 @@ class ModelRoutesTest implements StateWriter {
         sendRequest("PUT", "/v1/pool?merge", "2", formatPool(formatModel("c", 'd', 1)));
         sendRequest("PUT", "/v1/pool?merge", "3", formatPool(formatModel("a", 'c', 1)));
 
-        assertThat(state.policy().getPolicy().getModelsList())
+        assertThat(state.policy().listModels())
                 .extracting(ModelPolicy::getName)
                 .containsExactlyInAnyOrder("a", "b", "c");
     }

@@ -69,7 +69,7 @@ class RevocationLimitsTest {
         Policy full = Policy.newBuilder()
                 .setRevision(1)
                 .addModels(BEFORE)
-                .addCordonedWorkers("w".repeat(12 << 20))
+                .addCordonedWorkers("w".repeat(Commands.MAX_POLICY_BYTES))
                 .build();
         PolicySnapshot current = new PolicySnapshot(full);
         Policy revoked = full.toBuilder()
@@ -79,12 +79,16 @@ class RevocationLimitsTest {
                 .addGateways(GatewayMember.newBuilder().setId("gateway"))
                 .build();
 
-        assertThat(Commands.createPolicyChange(current, revoked, Author.ROOT, "") != null)
+        assertThat(Commands.createPolicyChange(current, new PolicySnapshot(revoked), Author.ROOT, "") != null)
                 .isTrue();
-        assertThat(Commands.createPolicyChange(current, registered, Author.SYSTEM, "") != null)
+        assertThat(Commands.createPolicyChange(current, new PolicySnapshot(registered), Author.SYSTEM, "") != null)
                 .isTrue();
         assertThatThrownBy(() -> Commands.createPolicyChange(
-                        current, full.toBuilder().addCordonedWorkers("other").build(), Author.ROOT, ""))
+                        current,
+                        new PolicySnapshot(
+                                full.toBuilder().addCordonedWorkers("other").build()),
+                        Author.ROOT,
+                        ""))
                 .hasMessageContaining("the limit is");
     }
 

@@ -51,8 +51,8 @@ class UnconfirmedChangesTest implements StateWriter {
     void policyRecordsThatItsLastKeyWasRevoked() {
         sendRequest("DELETE", "/v1/keys/billing").join();
 
-        assertThat(state.policy().getPolicy().getClientKeysList()).isEmpty();
-        assertThat(state.policy().getPolicy().getHasRevokedClientKey()).isTrue();
+        assertThat(state.policy().listKeys()).isEmpty();
+        assertThat(state.policy().getSettings().getHasRevokedClientKey()).isTrue();
     }
 
     @Test
@@ -101,7 +101,7 @@ class UnconfirmedChangesTest implements StateWriter {
 
     private void assertRepetitionGivesTheSecret() {
         String secret = (String) ((Map<?, ?>) sendRequest("POST", "/v1/keys").join()).get("key");
-        assertThat(state.policy().getPolicy().getClientKeysList())
+        assertThat(state.policy().listKeys())
                 .extracting(ClientKey::getKeySha256)
                 .containsExactly(RootToken.hashSecret(secret));
     }

@@ -9,7 +9,6 @@ import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PeerMessage;
-import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.WorkerClockListener;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
@@ -45,7 +44,7 @@ public final class GatewayCore<P> {
         void onWorkerDirectory(WorkerDirectory changes);
 
         /** See {@link GatewayCoordinator.Host#storePolicy}. */
-        void storePolicy(Policy policy, boolean resumable, Runnable onStored);
+        void storePolicy(PolicySnapshot policy, boolean resumable, Runnable onStored);
 
         /** Whether this gateway lacks links to so many workers that another gateway may serve better. */
         boolean isMissingWorkers();
@@ -253,7 +252,7 @@ public final class GatewayCore<P> {
         @Override
         public void onPolicy(PolicySnapshot policy) {
             router.applyPolicy(policy);
-            List<GatewayMember> peers = policy.getPolicy().getGatewaysList().stream()
+            List<GatewayMember> peers = policy.getSettings().getGatewaysList().stream()
                     .filter(member -> !member.getId().equals(gatewayId))
                     .toList();
             slowDetector.setPeerIds(peers.stream().map(GatewayMember::getId).collect(Collectors.toSet()));
@@ -267,7 +266,7 @@ public final class GatewayCore<P> {
         }
 
         @Override
-        public void storePolicy(Policy policy, boolean resumable, Runnable onStored) {
+        public void storePolicy(PolicySnapshot policy, boolean resumable, Runnable onStored) {
             host.storePolicy(policy, resumable, onStored);
         }
     }

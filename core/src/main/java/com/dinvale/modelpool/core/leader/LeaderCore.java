@@ -98,7 +98,7 @@ public final class LeaderCore implements AutoCloseable {
     public void applyPolicy(PolicySnapshot policy) {
         revision = policy.getRevision();
         revisionPending &= revision <= initialRevision;
-        if (RolloutCommands.getLastEditedRevision(policy.getPolicy()) > initialRevision) {
+        if (RolloutCommands.getLastEditedRevision(policy.getSettings()) > initialRevision) {
             // The loads of an acknowledged change must not wait for the worker directory.
             planner.setExpectedWorkerCount(0);
         }

@@ -55,7 +55,7 @@ public final class GatewayCoordinator {
          * Writes the next incarnation's {@link StoredPolicy}. {@code onStored} runs once that incarnation cannot take an
          * earlier policy for resumable. The next call follows it.
          */
-        void storePolicy(Policy policy, boolean resumable, Runnable onStored);
+        void storePolicy(PolicySnapshot policy, boolean resumable, Runnable onStored);
     }
 
     private final GatewayMember self;
@@ -132,7 +132,7 @@ public final class GatewayCoordinator {
     }
 
     /** Returns the applied policy, or without one the policy from the disk. */
-    public Policy getNewestPolicy() {
+    public PolicySnapshot getNewestPolicy() {
         return policy.getNewest();
     }
 
@@ -248,7 +248,7 @@ public final class GatewayCoordinator {
                 && (nowNanos >= leaveDeadlineNanos
                         || !(hasLeader || lease.isGrantValid(nowNanos))
                         || isRetainedAsSecondMember()
-                        || RevocationFence.listUnfencedMembers(getPolicy().getPolicy(), fencedRevision).stream()
+                        || RevocationFence.listUnfencedMembers(getPolicy().getSettings(), fencedRevision).stream()
                                 .noneMatch(member -> GatewayMembers.isSameGateway(member, self)))) {
             onLeft = null;
             callback.run();
@@ -257,7 +257,7 @@ public final class GatewayCoordinator {
 
     /** The leader does not shrink the set to one gateway at once, so this one waits only until its share has passed on. */
     private boolean isRetainedAsSecondMember() {
-        Policy applied = getPolicy().getPolicy();
+        Policy applied = getPolicy().getSettings();
         List<GatewayMember> voters = GatewayMembers.listVoters(applied.getGatewaysList());
         return voters.size() == 2
                 && !RevocationFence.isGatewayChangePending(applied, fencedRevision)
@@ -324,7 +324,7 @@ public final class GatewayCoordinator {
         if (getPolicy().getRevision() == 0 && (hasLeader || clock.getNanos() < leaderTimeoutNanos)) {
             return false;
         }
-        String clusterId = policy.getNewest().getClusterId();
+        String clusterId = policy.getNewest().getSettings().getClusterId();
         if (message.getGatewayId().equals(self.getId())
                 || (!clusterId.isEmpty()
                         && !message.getClusterId().isEmpty()
@@ -332,13 +332,14 @@ public final class GatewayCoordinator {
             return false;
         }
         if (getPolicy().getRevision() == 0 && !clusterId.isEmpty()) {
-            applyPolicy(PolicyUpdate.newBuilder().setPolicy(policy.getNewest()).build());
+            policy.applyStored();
+            onPolicyApplied();
         }
         GatewayMember member = listedPeers.get(message.getGatewayId());
         return getPolicy().getRevision() == 0
                 || (member != null
                         && GatewayMembers.matchesSender(member, message)
-                        && !PolicyLineage.hasDroppedVersion(getPolicy().getPolicy(), Peer.getVersion(message)));
+                        && !PolicyLineage.hasDroppedVersion(getPolicy().getSettings(), Peer.getVersion(message)));
     }
 
     public void onPeerMessage(PeerMessage message) {
@@ -400,30 +401,34 @@ public final class GatewayCoordinator {
         if (!policy.applyUpdate(update)) {
             return false;
         }
+        onPolicyApplied();
+        return true;
+    }
+
+    private void onPolicyApplied() {
         PolicySnapshot next = getPolicy();
         listedPeers.clear();
-        GatewayMembers.listCurrentAndPrevious(next.getPolicy())
+        GatewayMembers.listCurrentAndPrevious(next.getSettings())
                 .forEach(member -> listedPeers.putIfAbsent(member.getId(), member));
         peers.values().removeIf(peer -> {
             GatewayMember member = listedPeers.get(peer.id);
             return member == null || !GatewayMembers.matchesSender(member, peer.latest);
         });
-        silences.onPolicy(next.getPolicy(), clock.getNanos());
+        silences.onPolicy(next.getSettings(), clock.getNanos());
         memberIds.clear();
-        for (GatewayMember member : next.getPolicy().getGatewaysList()) {
+        for (GatewayMember member : next.getSettings().getGatewaysList()) {
             if (!member.getId().equals(self.getId())) {
                 memberIds.add(member.getId());
                 peers.computeIfAbsent(member.getId(), Peer::new);
             }
         }
         quotas.onPolicy(next, lease.isConfirmedByLeader());
-        lease.onPolicy(next.getPolicy(), clock.getNanos());
+        lease.onPolicy(next.getSettings(), clock.getNanos());
         host.onPolicy(next);
         workerClocks.releasePendingLinks();
         if (!lease.isValid(clock.getNanos())) {
             reportToLeader(true);
         }
-        return true;
     }
 
     private void applyDirectory(WorkerDirectory changes) {
@@ -444,7 +449,7 @@ public final class GatewayCoordinator {
     private long computeMinServingRevision() {
         long minRevision = getPolicy().getRevision();
         for (GatewayMember member :
-                RevocationFence.listUnfencedMembers(getPolicy().getPolicy(), fencedRevision)) {
+                RevocationFence.listUnfencedMembers(getPolicy().getSettings(), fencedRevision)) {
             if (!member.getId().equals(self.getId())) {
                 Peer peer = peers.get(member.getId());
                 minRevision = Math.min(minRevision, peer == null ? 0 : peer.latest.getAppliedRevision());

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.lease;
 
 import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.RecentPolicies;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.PolicyVersion;
@@ -14,10 +15,11 @@ final class GatewayPolicy {
     private final GatewayCoordinator.Host host;
     private final Runnable onStored;
 
-    private Policy newest;
+    private final RecentPolicies recentPolicies = new RecentPolicies();
+    private PolicySnapshot newest;
     private PolicyVersion version = PolicyVersion.getDefaultInstance();
     private PolicySnapshot applied = PolicySnapshot.NONE;
-    private PolicySnapshot previous = PolicySnapshot.NONE;
+
     private long storedRevision;
     private boolean resumable;
     private boolean storing;
@@ -39,7 +41,7 @@ final class GatewayPolicy {
     }
 
     /** Returns the applied policy, or without one the policy from the disk. */
-    Policy getNewest() {
+    PolicySnapshot getNewest() {
         return newest;
     }
 
@@ -53,25 +55,35 @@ final class GatewayPolicy {
     }
 
     PolicyUpdate createUpdate(long baseRevision) {
-        return applied.createUpdate(baseRevision == previous.getRevision() ? previous : PolicySnapshot.NONE);
+        return applied.createUpdate(recentPolicies.findPolicy(baseRevision));
     }
 
     /** Applies and stores {@code update}, and returns true, if it continues the history of {@link #getNewest}. */
     boolean applyUpdate(PolicyUpdate update) {
         PolicySnapshot next = applied.applyUpdate(update);
-        boolean sameCluster = next.getPolicy().getClusterId().equals(newest.getClusterId());
+        Policy known = newest.getSettings();
+        boolean sameCluster = next.getSettings().getClusterId().equals(known.getClusterId());
         if (next.getRevision() == applied.getRevision()
                 || (sameCluster
-                        && !PolicyLineage.includesVersion(next.getPolicy(), PolicyLineage.getVersion(newest)))) {
+                        && !PolicyLineage.includesVersion(next.getSettings(), PolicyLineage.getVersion(known)))) {
             return false;
         }
         resumable &= sameCluster;
-        previous = applied;
-        applied = next;
-        newest = next.getPolicy();
-        version = PolicyLineage.getVersion(newest);
-        storePolicy();
+        adoptPolicy(next, update.getSerializedSize());
         return true;
+    }
+
+    /** Applies the policy from the disk. */
+    void applyStored() {
+        adoptPolicy(newest, 0);
+    }
+
+    private void adoptPolicy(PolicySnapshot next, long updateBytes) {
+        recentPolicies.addPolicy(next, updateBytes);
+        applied = next;
+        newest = next;
+        version = PolicyLineage.getVersion(next.getSettings());
+        storePolicy();
     }
 
     /** Records that the applied policy has every fenced revision that an earlier incarnation helped to fence. */

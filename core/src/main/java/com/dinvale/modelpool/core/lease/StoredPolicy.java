@@ -1,6 +1,6 @@
 package com.dinvale.modelpool.core.lease;
 
-import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.PolicySnapshot;
 
 /**
  * What a gateway finds on its disk when it starts.
@@ -9,8 +9,8 @@ import com.dinvale.modelpool.api.proto.Policy;
  * @param policy at revision 0 if there is none
  * @param resumable whether {@code policy} has every fenced revision that an earlier incarnation helped to fence
  */
-public record StoredPolicy(long storageId, Policy policy, boolean resumable) {
+public record StoredPolicy(long storageId, PolicySnapshot policy, boolean resumable) {
     public static StoredPolicy createEmpty(long storageId) {
-        return new StoredPolicy(storageId, Policy.getDefaultInstance(), false);
+        return new StoredPolicy(storageId, PolicySnapshot.NONE, false);
     }
 }

@@ -101,7 +101,7 @@ public final class ClusterInspector {
     }
 
     public List<ModelView> listModels() {
-        return state.getPolicy().getPolicy().getModelsList().stream()
+        return state.getPolicy().listModels().stream()
                 .map(model -> describeModel(Objects.requireNonNull(state.findModel(model.getName())), false))
                 .toList();
     }

@@ -21,9 +21,9 @@ public final class BackupMerge {
 
     /** Records that the policy of {@code state} comes from the gateways, and which of its tokens {@code state} lacks. */
     public static ReplicatedState markRecovered(ReplicatedState state) {
-        Set<Long> missingIds = new LinkedHashSet<>(state.policy().getPolicy().getAdminTokenIdsList());
+        Set<Long> missingIds = new LinkedHashSet<>(state.policy().getSettings().getAdminTokenIdsList());
         state.message().getAdminTokensList().forEach(token -> missingIds.remove(ReplicatedState.getTokenId(token)));
-        return ReplicatedState.parseState(state.message().toBuilder()
+        return ReplicatedState.parseState(state.toMessage().toBuilder()
                 .setRecoveredRevision(state.policy().getRevision())
                 .clearMissingTokenIds()
                 .addAllMissingTokenIds(missingIds)
@@ -32,9 +32,9 @@ public final class BackupMerge {
 
     private static boolean precedesRecovery(ReplicatedState state, ReplicatedState backup) {
         return backup.policy()
-                        .getPolicy()
+                        .getSettings()
                         .getClusterId()
-                        .equals(state.policy().getPolicy().getClusterId())
+                        .equals(state.policy().getSettings().getClusterId())
                 && backup.policy().getRevision() <= state.message().getRecoveredRevision();
     }
 
@@ -43,7 +43,7 @@ public final class BackupMerge {
         if (!precedesRecovery(state, backup)) {
             return state.message().getRevocationsList();
         }
-        List<Revocation> inferred = backup.policy().getPolicy().getModelsList().stream()
+        List<Revocation> inferred = backup.policy().listModels().stream()
                 .flatMap(model -> model.getApprovedList().stream()
                         .map(artifact -> Revocation.newBuilder()
                                 .setModel(model.getName())
@@ -83,7 +83,7 @@ public final class BackupMerge {
                 .distinct()
                 .sorted(Comparator.comparingLong(HistoryEntry::getTimeMillis))
                 .toList();
-        ReplicatedState merged = ReplicatedState.parseState(state.message().toBuilder()
+        ReplicatedState merged = ReplicatedState.parseState(state.toMessage().toBuilder()
                 .clearMissingTokenIds()
                 .addAllMissingTokenIds(missingIds)
                 .clearRevocations()

@@ -38,7 +38,7 @@ public sealed interface ChangeScope {
         /** Throws unless every revision after {@code expectedRevision} has only recorded the progress of rollouts. */
         public static void checkUnedited(PolicySnapshot current, long expectedRevision) {
             if (expectedRevision > current.getRevision()
-                    || expectedRevision < RolloutCommands.getLastEditedRevision(current.getPolicy())) {
+                    || expectedRevision < RolloutCommands.getLastEditedRevision(current.getSettings())) {
                 throw createStaleFailure(current, expectedRevision);
             }
         }
@@ -47,8 +47,7 @@ public sealed interface ChangeScope {
         public List<String> listDroppedNames(PolicySnapshot current, List<ModelPolicy> models) {
             Set<String> retained = new HashSet<>();
             models.forEach(model -> retained.add(model.getName()));
-            return current.getPolicy().getModelsList().stream()
-                    .map(ModelPolicy::getName)
+            return current.listModelNames().stream()
                     .filter(name -> !retained.contains(name))
                     .toList();
         }
@@ -71,7 +70,7 @@ public sealed interface ChangeScope {
                 // Without a recorded revision, any later change of the pool may have been one of this model.
                 if (model != null
                         && (model.getRevision() == 0
-                                        ? RolloutCommands.getLastEditedRevision(current.getPolicy())
+                                        ? RolloutCommands.getLastEditedRevision(current.getSettings())
                                         : model.getRevision())
                                 > expectedRevision) {
                     throw new StaleRevisionException("revision is " + expectedRevision + ", but models[" + name

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.policy;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import java.util.ArrayDeque;
@@ -10,6 +11,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,8 +56,8 @@ public final class ExcerptFeed {
                 prefetchedModels.remove();
             }
             // One approval suffices, and thousands of models may share a digest.
-            prefetchedModels.add(policy.listApprovingModels(artifact.getDigest()).stream()
-                    .limit(1)
+            prefetchedModels.add(Stream.ofNullable(policy.findApprovingModel(artifact.getDigest()))
+                    .map(ModelPolicy::getName)
                     .toList());
             modelNames.addAll(prefetchedModels.getLast());
         }

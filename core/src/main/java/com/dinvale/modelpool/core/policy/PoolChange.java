@@ -7,7 +7,6 @@ import com.dinvale.modelpool.api.pool.TenantSchema;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelPolicyOrBuilder;
-import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.Revocation;
 import com.dinvale.modelpool.api.proto.TenantPolicy;
@@ -61,7 +60,7 @@ public record PoolChange(
                     + "); dropping a model needs prune");
         }
         List<String> droppedTenants = scope instanceof ChangeScope.WholePool
-                ? TenantSchema.listDroppedNames(current.getPolicy().getTenantsList(), tenants)
+                ? TenantSchema.listDroppedNames(current.getSettings().getTenantsList(), tenants)
                 : List.of();
         if (!prune && !droppedTenants.isEmpty()) {
             throw new ChangeRefusedException(
@@ -103,15 +102,15 @@ public record PoolChange(
     public PolicySnapshot applyModels(PolicySnapshot current, Map<String, ApprovedArtifact> artifacts) {
         PolicySnapshot next =
                 current.changeModels(resolveModels(current, artifacts), scope.listDroppedNames(current, models));
-        if (next.getPolicy().getModelsCount() > PoolFile.MAX_MODELS) {
-            throw new ChangeRefusedException("the pool would have "
-                    + next.getPolicy().getModelsCount() + " models; the limit is " + PoolFile.MAX_MODELS);
+        if (next.getModelCount() > PoolFile.MAX_MODELS) {
+            throw new ChangeRefusedException(
+                    "the pool would have " + next.getModelCount() + " models; the limit is " + PoolFile.MAX_MODELS);
         }
         return applyTenants(next);
     }
 
     private PolicySnapshot applyTenants(PolicySnapshot current) {
-        List<TenantPolicy> before = current.getPolicy().getTenantsList();
+        List<TenantPolicy> before = current.getSettings().getTenantsList();
         List<TenantPolicy> after = scope instanceof ChangeScope.WholePool
                 ? tenants
                 : tenants.isEmpty() ? before : TenantSchema.mergeTenants(before, tenants);
@@ -122,13 +121,13 @@ public record PoolChange(
         return after.equals(before)
                 ? current
                 : current.replaceSettings(
-                        current.getPolicy().toBuilder().clearTenants().addAllTenants(after));
+                        current.getSettings().toBuilder().clearTenants().addAllTenants(after));
     }
 
     /** Returns the artifacts that {@code policy} approves, by digest. */
-    public static Map<String, ApprovedArtifact> indexArtifacts(Policy policy) {
+    public static Map<String, ApprovedArtifact> indexArtifacts(PolicySnapshot policy) {
         Map<String, ApprovedArtifact> artifacts = new HashMap<>();
-        for (ModelPolicy model : policy.getModelsList()) {
+        for (ModelPolicy model : policy.listModels()) {
             for (ApprovedArtifact artifact : model.getApprovedList()) {
                 artifacts.put(
                         artifact.getDigest(),

@@ -3,18 +3,17 @@ package com.dinvale.modelpool.core.policy;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.ModelChanges;
 import com.dinvale.modelpool.api.PolicySnapshot;
-import com.dinvale.modelpool.api.RevokedIds;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
-import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.Revocation;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +37,15 @@ public final class RecentRevocations {
                 }
             }
         }
-        for (long id :
-                pathsById.isEmpty() ? List.<Long>of() : current.getPolicy().getRevokedDigestIdsList()) {
-            String path = pathsById.get(id);
-            if (path != null) {
-                throw new ChangeRefusedException(
-                        path + ", which was revoked before a forced restore; approving it again needs reapprove");
-            }
+        long[] ids =
+                pathsById.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+        if (ids.length > 0) {
+            current.streamRevokedIds()
+                    .filter(id -> Arrays.binarySearch(ids, id) >= 0)
+                    .forEach(id -> {
+                        throw new ChangeRefusedException(pathsById.get(id)
+                                + ", which was revoked before a forced restore; approving it again needs reapprove");
+                    });
         }
     }
 
@@ -74,16 +75,17 @@ public final class RecentRevocations {
      * It lacks those that come from a backup or from an earlier release.
      */
     public static @Nullable PolicyUpdate createCompletion(ReplicatedState state) {
-        Policy policy = state.policy().getPolicy();
         List<Long> ids = listIds(state.message().getRevocationsList());
-        return Set.copyOf(policy.getRevokedDigestIdsList()).containsAll(ids)
-                ? null
-                : new PolicySnapshot(policy.toBuilder()
-                                .setRevision(policy.getRevision() + 1)
-                                .clearRevokedDigestIds()
-                                .addAllRevokedDigestIds(RevokedIds.appendIds(policy, ids))
-                                .build())
-                        .createUpdate(state.policy());
+        if (state.policy()
+                .streamRevokedIds()
+                .boxed()
+                .collect(Collectors.toSet())
+                .containsAll(ids)) {
+            return null;
+        }
+        PolicyUpdate.Builder update = state.policy().createEmptyUpdate().toBuilder();
+        update.getPolicyBuilder().addAllRevokedDigestIds(ids);
+        return update.build();
     }
 
     private static Stream<Long> computeIds(String model, String digest) {

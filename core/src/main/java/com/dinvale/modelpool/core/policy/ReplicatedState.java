@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The controllers' state and its deterministic transitions. Immutable.
  *
+ * @param message its policy has only the settings; {@link #toMessage} returns the whole state
  * @param migratedPolicy {@code policy} with the rollout records that release 0.4.0 has left beside it; usually the same
  */
 public record ReplicatedState(ControllerState message, PolicySnapshot policy, PolicySnapshot migratedPolicy) {
@@ -62,7 +63,10 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
     private static ReplicatedState createState(
             ControllerState.Builder message, PolicySnapshot policy, List<RolloutRecord> unmigrated) {
         return new ReplicatedState(
-                message.clearRollouts().addAllRollouts(unmigrated).build(),
+                message.setPolicy(policy.getSettings())
+                        .clearRollouts()
+                        .addAllRollouts(unmigrated)
+                        .build(),
                 policy,
                 UnmigratedRecords.migratePolicy(unmigrated, policy));
     }
@@ -73,12 +77,16 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
         return parseState((message.getRolloutsIndex() == index ? current : current.clearRollouts()).build());
     }
 
+    /** Returns the whole state, which parses every model. */
+    public ControllerState toMessage() {
+        return message.toBuilder().setPolicy(policy.toPolicy()).build();
+    }
+
     /** Returns the content of the snapshot file of the log entry {@code index}. */
     public ControllerState createSnapshot(long index) {
-        return message.toBuilder()
+        return toMessage().toBuilder()
                 .clearRollouts()
-                .addAllRollouts(
-                        UnmigratedRecords.listCopies(migratedPolicy.getPolicy().getModelsList()))
+                .addAllRollouts(UnmigratedRecords.listCopies(migratedPolicy.listModels()))
                 .setRolloutsIndex(index)
                 .build();
     }
@@ -182,9 +190,9 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
         List<Long> tokenIds = listTokensAfter(command).stream()
                 .map(ReplicatedState::getTokenId)
                 .toList();
-        return tokenIds.equals(policy.getPolicy().getAdminTokenIdsList())
+        return tokenIds.equals(policy.getSettings().getAdminTokenIdsList())
                 ? command
-                : command.setPolicyUpdate(createUpdate(policy.getPolicy().toBuilder()
+                : command.setPolicyUpdate(createUpdate(policy.getSettings().toBuilder()
                         .setRevision(policy.getRevision() + 1)
                         .clearAdminTokenIds()
                         .addAllAdminTokenIds(tokenIds)));
@@ -202,7 +210,7 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
         return StateCommand.newBuilder()
                 .setSuccessor(successor)
                 .setPolicyUpdate(createUpdate(PolicyLineage.skipToRevision(
-                        policy.getPolicy().toBuilder(), successor.getEpoch() << EPOCH_SHIFT)));
+                        policy.getSettings().toBuilder(), successor.getEpoch() << EPOCH_SHIFT)));
     }
 
     /** Returns this state as the start of {@code epoch}: newer than any earlier revision, and not yet fenced. */
@@ -214,16 +222,17 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
                 .clearUnacknowledgedChanges()
                 // Two restores can choose the same epoch; the time tells them apart.
                 .setPolicy(PolicyLineage.extendLineage(
-                        policy.getPolicy().toBuilder().setRevision(revision), entry.getTimeMillis(), true))
+                        policy.toPolicy().toBuilder().setRevision(revision), entry.getTimeMillis(), true))
                 .setLastRevokingRevision(revision);
         recordHistory(entry, next);
         return next.build();
     }
 
     private void recordPolicy(PolicySnapshot nextPolicy, ControllerState.Builder next) {
-        List<ModelPolicy> changedModels = nextPolicy.compareModels(policy).changed();
+        List<ModelPolicy> changedModels =
+                List.copyOf(nextPolicy.compareModels(policy).changed());
         List<Revocation> added = RecentRevocations.listRevocations(policy, nextPolicy);
-        next.setPolicy(nextPolicy.getPolicy());
+        next.setPolicy(nextPolicy.getSettings());
         if (!added.isEmpty() || changedModels.stream().anyMatch(this::approvesDigest)) {
             Set<String> changedNames =
                     changedModels.stream().map(ModelPolicy::getName).collect(Collectors.toSet());
@@ -240,12 +249,9 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
         // over.
         if (!added.isEmpty()
                 || changedModels.stream().anyMatch(this::changesValidRequests)
-                || !nextPolicy
-                        .getPolicy()
-                        .getClientKeysList()
-                        .equals(policy.getPolicy().getClientKeysList())
-                || !new HashSet<>(nextPolicy.getPolicy().getAdminTokenIdsList())
-                        .containsAll(policy.getPolicy().getAdminTokenIdsList())
+                || !nextPolicy.hasSameKeys(policy)
+                || !new HashSet<>(nextPolicy.getSettings().getAdminTokenIdsList())
+                        .containsAll(policy.getSettings().getAdminTokenIdsList())
                 || !listGatewayIds(nextPolicy).equals(listGatewayIds(policy))) {
             next.setLastRevokingRevision(nextPolicy.getRevision());
         }
@@ -273,7 +279,7 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
     }
 
     private static List<String> listGatewayIds(PolicySnapshot snapshot) {
-        return snapshot.getPolicy().getGatewaysList().stream()
+        return snapshot.getSettings().getGatewaysList().stream()
                 .map(GatewayMember::getId)
                 .toList();
     }

@@ -141,7 +141,7 @@ public final class ReserveCheck {
         double required = models.stream().mapToDouble(demand).sum();
         double available = workers.stream().mapToDouble(supply).sum();
         double before =
-                current.getPolicy().getModelsList().stream().mapToDouble(demand).sum();
+                current.listReservedModels().stream().mapToDouble(demand).sum();
         if (required > Math.max(available, before) + TOLERANCE) {
             ModelPolicy raised = models.stream()
                     .filter(model -> demand.applyAsDouble(model) > demand.applyAsDouble(getPrevious(model)))

@@ -157,8 +157,8 @@ public final class QuotaManager {
         ModelChanges changes = snapshot.compareModels(policy);
         policy = snapshot;
         peers.policyRevision = policy.getRevision();
-        peers.hubs.applyPolicy(policy.getPolicy());
-        if (shares.updateTargets(policy.getPolicy(), fencedRevision, nowNanos)) {
+        peers.hubs.applyPolicy(policy.getSettings());
+        if (shares.updateTargets(policy.getSettings(), fencedRevision, nowNanos)) {
             applyShares(nowNanos);
         }
         changes.changed().forEach(model -> removedNames.remove(model.getName()));
@@ -201,7 +201,7 @@ public final class QuotaManager {
 
     public void onFencedRevision(long revision) {
         fencedRevision = revision;
-        if (shares.updateTargets(policy.getPolicy(), fencedRevision, clock.getNanos())) {
+        if (shares.updateTargets(policy.getSettings(), fencedRevision, clock.getNanos())) {
             applyShares(clock.getNanos());
         }
     }

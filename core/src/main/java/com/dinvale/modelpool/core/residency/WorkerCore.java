@@ -196,7 +196,7 @@ public final class WorkerCore<P> {
         endpoint.publishTable(ReplicaTable.newBuilder()
                 .setReadsParameters(true)
                 .setWorkerId(workerId)
-                .setClusterId(policy.getPolicy().getClusterId())
+                .setClusterId(policy.getSettings().getClusterId())
                 .setPolicyRevision(policy.getRevision())
                 .setZone(spec.getZone())
                 .setMachineId(spec.getMachineId())

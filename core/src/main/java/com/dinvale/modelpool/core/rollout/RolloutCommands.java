@@ -74,7 +74,7 @@ public final class RolloutCommands {
                 .getPolicyBuilder()
                 .addAllModels(models)
                 .setProgressRevisions(RevisionRange.newBuilder()
-                        .setFirst(getLastEditedRevision(committed.getPolicy()) + 1)
+                        .setFirst(getLastEditedRevision(committed.getSettings()) + 1)
                         .setLast(revision));
         return command;
     }

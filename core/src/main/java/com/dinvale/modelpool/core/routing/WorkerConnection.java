@@ -204,7 +204,7 @@ public final class WorkerConnection<P> {
     private @Nullable ReplicaTable getOwnTable() {
         String clusterId = table == null ? "" : table.getClusterId();
         return clusterId.isEmpty()
-                        || clusterId.equals(context.getPolicy().getPolicy().getClusterId())
+                        || clusterId.equals(context.getPolicy().getSettings().getClusterId())
                 ? table
                 : null;
     }

@@ -55,7 +55,8 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
     }
 
     private GatewayCoordinator startGateway(Policy stored) {
-        return new GatewayCoordinator("a", "", "a:1", 1, INCARNATION, new StoredPolicy(1, stored, false), clock, this);
+        return new GatewayCoordinator(
+                "a", "", "a:1", 1, INCARNATION, new StoredPolicy(1, new PolicySnapshot(stored), false), clock, this);
     }
 
     private static void sendFromLeader(GatewayCoordinator gateway, Policy policy) {
@@ -110,7 +111,7 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
                 .setSocketId(socketId)
                 .build());
 
-        assertThat(gateway.getPolicy().getPolicy()).isEqualTo(expected ? next : COMMON);
+        assertThat(gateway.getPolicy().toPolicy()).isEqualTo(expected ? next : COMMON);
         assertThat(gateway.hasLease()).isEqualTo(expected);
     }
 
@@ -135,7 +136,7 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
         gateway.onPeerMessage(createConfirmation(createSuccessor(reused, 2)).build());
 
         assertThat(gateway.hasLease()).isFalse();
-        assertThat(gateway.getPolicy().getPolicy()).isEqualTo(own);
+        assertThat(gateway.getPolicy().toPolicy()).isEqualTo(own);
     }
 
     @ParameterizedTest
@@ -173,10 +174,10 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
         sendFromLeader(gateway, COMMON);
         sendFromLeader(gateway, createSuccessor(createSuccessor(COMMON, 2), 2));
         assertThat(gateway.getPolicy().getRevision()).isZero();
-        assertThat(gateway.getNewestPolicy()).isEqualTo(stored);
+        assertThat(gateway.getNewestPolicy().toPolicy()).isEqualTo(stored);
 
         sendFromLeader(gateway, COMMON.toBuilder().setClusterId("other").build());
-        assertThat(gateway.getPolicy().getPolicy().getClusterId()).isEqualTo("other");
+        assertThat(gateway.getPolicy().getSettings().getClusterId()).isEqualTo("other");
     }
 
     @ParameterizedTest
@@ -192,7 +193,7 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
         gateway.onPeerMessage(createConfirmation(COMMON).build());
         sendFromLeader(gateway, COMMON.toBuilder().setClusterId("restored").build());
 
-        assertThat(gateway.getPolicy().getPolicy().getClusterId()).isEqualTo("restored");
+        assertThat(gateway.getPolicy().getSettings().getClusterId()).isEqualTo("restored");
     }
 
     @Test
@@ -203,7 +204,7 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
 
         gateway.onPeerMessage(createConfirmation(COMMON).build());
 
-        assertThat(gateway.getPolicy().getPolicy()).isEqualTo(COMMON);
+        assertThat(gateway.getPolicy().toPolicy()).isEqualTo(COMMON);
     }
 
     @ParameterizedTest
@@ -285,7 +286,7 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
     void revisionIsAppliedAtOnceAndConfirmedOnceItIsStored() {
         GatewayCoordinator gateway = startWithPolicy(COMMON);
         gateway.onLeaderConnected();
-        assertThat(gateway.getPolicy().getPolicy()).isEqualTo(COMMON);
+        assertThat(gateway.getPolicy().toPolicy()).isEqualTo(COMMON);
         assertThat(lastReport.getAppliedRevision()).isZero();
 
         pendingWrites.remove().run();
@@ -310,7 +311,7 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
     public void onWorkerDirectory(WorkerDirectory changes) {}
 
     @Override
-    public void storePolicy(Policy policy, boolean resumable, Runnable onStored) {
+    public void storePolicy(PolicySnapshot policy, boolean resumable, Runnable onStored) {
         pendingWrites.add(onStored);
     }
 }

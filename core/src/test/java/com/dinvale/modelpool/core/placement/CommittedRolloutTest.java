@@ -161,7 +161,7 @@ class CommittedRolloutTest {
 
         pool.state = ReplicatedState.parseState(ControllerState.newBuilder()
                 .setFormatVersion(ReplicatedState.FORMAT_VERSION)
-                .setPolicy(pool.gateways.getFirst().router.getPolicy().getPolicy())
+                .setPolicy(pool.gateways.getFirst().router.getPolicy().toPolicy())
                 .build());
         pool.gateways.clear();
         fixture.restartCluster();

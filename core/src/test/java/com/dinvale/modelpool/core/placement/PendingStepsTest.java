@@ -38,7 +38,7 @@ class PendingStepsTest {
     }
 
     private void addAdmittedModel(ModelPolicy.Builder model) {
-        List<ModelPolicy> models = new ArrayList<>(pool.policy.getPolicy().getModelsList());
+        List<ModelPolicy> models = new ArrayList<>(pool.policy.listModels());
         models.add(model.build());
         assertThat(pool.planner.createInspector().findUnplaceableReserve(models))
                 .isNull();

@@ -44,7 +44,7 @@ class PlannerPropertyTest {
         pool.advanceSeconds(60);
         pool.waitUntilSettled();
 
-        for (ModelPolicy model : pool.policy.getPolicy().getModelsList()) {
+        for (ModelPolicy model : pool.policy.listModels()) {
             String name = model.getName();
             ModelView view = pool.describeModel(name);
             assertThat(pool.isReserveSatisfied(name))

@@ -77,7 +77,7 @@ class RepackingPropertyTest {
         }
 
         private List<ModelPolicy> listModels() {
-            return pool.policy.getPolicy().getModelsList();
+            return pool.policy.listModels();
         }
 
         private List<SimulatedWorker> listWorkers() {

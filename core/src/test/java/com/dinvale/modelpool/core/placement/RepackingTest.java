@@ -241,7 +241,7 @@ class RepackingTest {
     @Test
     void changeIsRefusedIfOnlyItsTotalsFit() {
         addGroup(2, SimulatedPool.createSpec(2, 1000, 3), createModel("bulk", 600, 0, 2));
-        ModelPolicy bulk = pool.policy.getPolicy().getModels(0);
+        ModelPolicy bulk = pool.policy.toPolicy().getModels(0);
         ModelPolicy critical = createModel("critical", 600, 1, 1).build();
         ClusterInspector inspector = pool.planner.createInspector();
         assertThat(inspector.findUnplaceableReserve(List.of(bulk, critical)))
@@ -268,7 +268,7 @@ class RepackingTest {
             listPinnedHolders("critical").getFirst().crashReplicas();
             pool.advanceSeconds(0.1);
         }
-        List<ModelPolicy> models = pool.policy.getPolicy().getModelsList();
+        List<ModelPolicy> models = pool.policy.listModels();
 
         String refusal = pool.planner
                 .createInspector()

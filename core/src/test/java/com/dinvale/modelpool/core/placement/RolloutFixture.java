@@ -1,10 +1,10 @@
 package com.dinvale.modelpool.core.placement;
 
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
-import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ProvenVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
@@ -120,8 +120,7 @@ final class RolloutFixture {
         List<ModelPolicy> resolved = new PoolChange(List.of(model.build()), OptionalLong.empty(), false, true)
                 .resolveModels(
                         pool.policy,
-                        PoolChange.indexArtifacts(
-                                Policy.newBuilder().addModels(model).build()));
+                        PoolChange.indexArtifacts(PolicySnapshot.NONE.changeModels(List.of(model.build()), List.of())));
         pool.updatePolicy(summary, policy -> policy.setModels(0, resolved.getFirst()));
     }
 

@@ -235,7 +235,7 @@ final class SimulatedPool {
     void replaceLeader(double spreadSeconds) {
         leader.close();
         term++;
-        state = ReplicatedState.parseState(state.message());
+        state = ReplicatedState.parseState(state.toMessage());
         leader = createLeader();
         planner = leader.getPlanner();
         gateways.forEach(this::connectGateway);
@@ -323,14 +323,13 @@ final class SimulatedPool {
     }
 
     void updatePolicy(String summary, Consumer<Policy.Builder> change) {
-        Policy.Builder next = policy.getPolicy().toBuilder().setRevision(policy.getRevision() + 1);
+        Policy.Builder next = policy.toPolicy().toBuilder().setRevision(policy.getRevision() + 1);
         change.accept(next);
         commitCommand(StateCommand.newBuilder()
                 .setPolicyUpdate(new PolicySnapshot(next.build()).createUpdate(policy))
                 .setHistory(HistoryEntry.newBuilder()
                         .setSummary(summary)
-                        .addAllChanges(
-                                PoolDiff.describeChanges(policy.getPolicy().getModelsList(), next.getModelsList()))));
+                        .addAllChanges(PoolDiff.describeChanges(policy.listModels(), next.getModelsList()))));
     }
 
     private void commitCommand(StateCommand.Builder command) {

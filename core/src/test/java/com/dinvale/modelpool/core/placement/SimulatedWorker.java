@@ -166,7 +166,7 @@ final class SimulatedWorker {
         core.applyPolicyExcerpt(policy.createExcerpt(Stream.concat(
                         pool.excerptNames != null
                                 ? pool.excerptNames.stream()
-                                : policy.getPolicy().getModelsList().stream().map(ModelPolicy::getName),
+                                : policy.listModels().stream().map(ModelPolicy::getName),
                         core.listReplicas().stream().map(ReplicaStatus::getModel))
                 .collect(Collectors.toSet())));
     }

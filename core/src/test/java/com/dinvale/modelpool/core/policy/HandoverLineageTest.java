@@ -27,7 +27,7 @@ class HandoverLineageTest {
                 state.createHandover(RaftGroupSpec.newBuilder().setEpoch(1).build());
         PolicyLineage.extendLineage(handover.getPolicyUpdateBuilder().getPolicyBuilder(), leaderSegmentId, false);
 
-        Policy successor = state.applyCommand(handover.build()).policy().getPolicy();
+        Policy successor = state.applyCommand(handover.build()).policy().toPolicy();
 
         assertThat(PolicyLineage.includesVersion(successor, lost)).isFalse();
         assertThat(PolicyLineage.includesVersion(successor, last)).isTrue();

@@ -62,7 +62,7 @@ class PoolChangeTest {
         change.checkPreconditions(current, state.message().getRevocationsList());
         List<ModelPolicy> resolved = change.resolveModels(current, store);
         ReserveCheck.checkReserves(current, resolved, workers);
-        PolicySnapshot next = new PolicySnapshot(current.getPolicy().toBuilder()
+        PolicySnapshot next = new PolicySnapshot(current.toPolicy().toBuilder()
                 .clearModels()
                 .addAllModels(resolved)
                 .setRevision(current.getRevision() + 1)
@@ -134,8 +134,8 @@ class PoolChangeTest {
     void storedDerivedMemoryOfAnUnchangedModelStays() {
         applyModels(TRIAGE);
         ModelPolicy stored = getTriage().toBuilder().setMemoryBytes(300).build();
-        state = ReplicatedState.parseState(state.message().toBuilder()
-                .setPolicy(state.policy().getPolicy().toBuilder().setModels(0, stored))
+        state = ReplicatedState.parseState(state.toMessage().toBuilder()
+                .setPolicy(state.policy().toPolicy().toBuilder().setModels(0, stored))
                 .build());
 
         applyModels(TRIAGE);

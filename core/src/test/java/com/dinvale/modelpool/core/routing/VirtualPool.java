@@ -75,7 +75,7 @@ final class VirtualPool {
     }
 
     void changePolicy(UnaryOperator<Policy.Builder> change) {
-        policy = new PolicySnapshot(change.apply(policy.getPolicy().toBuilder())
+        policy = new PolicySnapshot(change.apply(policy.toPolicy().toBuilder())
                 .setRevision(policy.getRevision() + 1)
                 .build());
         gateways.forEach(gateway -> gateway.router.applyPolicy(policy));

@@ -89,7 +89,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                 .setGateway(GatewaySpec.newBuilder()
                         .setPoolSchemaVersion(ModelSchema.VERSION)
                         .setLinkAddress(linkAddress)
-                        .setStorageId(store.getInitialPolicy().storageId())
+                        .setStorageId(store.getStorageId())
                         .setSocketId(SocketIds.computeSocketId(settings.getListenAddress(mesh.getPort())))
                         .setGrpcAddress(settings.getAdvertisedAddress(grpcPort).toString())
                         .setHttpAddress(settings.getAdvertisedAddress(settings.httpPort())
@@ -101,7 +101,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                 linkAddress,
                 hello.getGateway().getSocketId(),
                 hello.getIncarnation(),
-                store.getInitialPolicy(),
+                store.takeInitialPolicy(),
                 clock,
                 clock.wrapClock(BootTimeScheduler.wrapScheduler(transport.getLoop())),
                 new SplittableRandom(),
@@ -128,7 +128,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
 
     /** Returns the registered gateways, as callers reach them. */
     public GatewayDirectory createDirectory() {
-        Policy policy = getPolicy().getPolicy();
+        Policy policy = getPolicy().getSettings();
         GatewayDirectory.Builder directory = GatewayDirectory.newBuilder()
                 .setClusterId(policy.getClusterId())
                 .setGatewayId(hello.getNodeId())
@@ -258,7 +258,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         }
 
         @Override
-        public void storePolicy(Policy policy, boolean resumable, Runnable onStored) {
+        public void storePolicy(PolicySnapshot policy, boolean resumable, Runnable onStored) {
             store.storePolicy(policy, resumable, () -> loop.execute(onStored));
         }
 
@@ -306,11 +306,12 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         @Override
         public NodeHello createHello() {
             return hello.toBuilder()
-                    .setClusterId(getPolicy().getPolicy().getClusterId())
+                    .setClusterId(getPolicy().getSettings().getClusterId())
                     .setCaughtUp(coordinator.isCaughtUp())
                     .setResumed(coordinator.isResumed())
                     .setPromise(promise)
-                    .setPolicyVersion(PolicyLineage.getVersion(coordinator.getNewestPolicy()))
+                    .setPolicyVersion(PolicyLineage.getVersion(
+                            coordinator.getNewestPolicy().getSettings()))
                     .build();
         }
 
@@ -321,7 +322,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
 
         @Override
         public Policy getWholePolicy() {
-            return coordinator.getNewestPolicy();
+            return coordinator.getNewestPolicy().toPolicy();
         }
 
         @Override

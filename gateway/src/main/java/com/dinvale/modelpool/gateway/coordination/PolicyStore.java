@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.StateFiles;
 import com.dinvale.modelpool.api.proto.EpochPromise;
-import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.lease.StoredPolicy;
 import com.dinvale.modelpool.core.recovery.EpochPromises;
 import com.google.protobuf.Int64Value;
@@ -49,10 +49,13 @@ final class PolicyStore implements AutoCloseable {
     private final Path nextPolicyFile;
     private final Path resumableFile;
     private final Path promiseFile;
-    private final StoredPolicy initialPolicy;
+    private final PolicyFormat format;
+    private final long storageId;
+    private final boolean initiallyUnusable;
     private final EpochPromise initialPromise;
     private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("policy-store").daemon().factory());
+    private @Nullable StoredPolicy initialPolicy;
     private @Nullable FileChannel lockChannel;
 
     /** The locked directory, also after its volume was unmounted or it was moved. */
@@ -81,7 +84,11 @@ final class PolicyStore implements AutoCloseable {
         nextPolicyFile = directory.resolve("policy.next");
         resumableFile = directory.resolve("resumable");
         promiseFile = directory.resolve("promise");
-        StoredPolicy stored = readPolicy(lockDirectory());
+        format = new PolicyFormat(
+                directory,
+                task -> Thread.ofPlatform().name("policy-base").daemon().start(task));
+        storageId = lockDirectory();
+        StoredPolicy stored = readPolicy();
         promise = EpochPromise.getDefaultInstance();
         try {
             promise = StateFiles.readMessage(promiseFile, EpochPromise.parser());
@@ -93,6 +100,7 @@ final class PolicyStore implements AutoCloseable {
             stored = new StoredPolicy(stored.storageId(), stored.policy(), false);
         }
         initialPolicy = stored;
+        initiallyUnusable = storageId == 0 && stored.policy().getRevision() == 0;
         initialPromise = promise;
     }
 
@@ -119,8 +127,15 @@ final class PolicyStore implements AutoCloseable {
         });
     }
 
-    StoredPolicy getInitialPolicy() {
-        return initialPolicy;
+    long getStorageId() {
+        return storageId;
+    }
+
+    /** May be called once, so that this store does not keep a large, outdated policy in memory. */
+    StoredPolicy takeInitialPolicy() {
+        StoredPolicy stored = Objects.requireNonNull(initialPolicy);
+        initialPolicy = null;
+        return stored;
     }
 
     /** Returns the storage id. */
@@ -145,7 +160,9 @@ final class PolicyStore implements AutoCloseable {
 
     private void completeInterruptedWrite() {
         try {
-            if (readResumableId() == computeFileId(nextPolicyFile)) {
+            long fileId = computeFileId(nextPolicyFile);
+            long resumableId = readResumableId();
+            if (resumableId == fileId || resumableId == ~fileId) {
                 renameNextPolicy();
             }
         } catch (NoSuchFileException e) {
@@ -164,19 +181,28 @@ final class PolicyStore implements AutoCloseable {
         return StateFiles.readMessage(resumableFile, Int64Value.parser()).getValue();
     }
 
-    private StoredPolicy readPolicy(long storageId) {
+    private StoredPolicy readPolicy() {
         completeInterruptedWrite();
-        Policy policy = Policy.getDefaultInstance();
+        PolicySnapshot policy = PolicySnapshot.NONE;
         try {
-            policy = StateFiles.readMessage(policyFile, Policy.parser());
+            PolicyFormat.Content content = format.readPolicy(policyFile);
+            policy = content.policy();
             long resumableId = readResumableId();
-            return new StoredPolicy(storageId, policy, storageId != 0 && resumableId == computeFileId(policyFile));
+            return new StoredPolicy(
+                    storageId,
+                    policy,
+                    storageId != 0 && resumableId == computeResumableId(policyFile, content.whole()));
         } catch (IOException e) {
             if (!(e instanceof NoSuchFileException)) {
                 LOG.warn("cannot read the stored policy in {}: {}", directory, e.toString());
             }
             return new StoredPolicy(storageId, policy, false);
         }
+    }
+
+    /** Release 0.4.0 would take a difference for an empty policy, which must not be resumable. */
+    private static long computeResumableId(Path file, boolean whole) throws IOException {
+        return whole ? computeFileId(file) : ~computeFileId(file);
     }
 
     private static long computeFileId(Path file) throws IOException {
@@ -189,7 +215,7 @@ final class PolicyStore implements AutoCloseable {
      * Writes {@code policy}, and then runs {@code onStored} on the writer's thread. A full disk must not block a revocation,
      * so {@code onStored} also runs if the write fails and the earlier policy is not resumable any more.
      */
-    void storePolicy(Policy policy, boolean resumable, Runnable onStored) {
+    void storePolicy(PolicySnapshot policy, boolean resumable, Runnable onStored) {
         writer.execute(() -> writeUntilStored(policy, resumable, onStored));
     }
 
@@ -198,7 +224,7 @@ final class PolicyStore implements AutoCloseable {
         CompletableFuture.runAsync(() -> {}, writer).join();
     }
 
-    private void writeUntilStored(Policy policy, boolean resumable, Runnable onStored) {
+    private void writeUntilStored(PolicySnapshot policy, boolean resumable, Runnable onStored) {
         if (retry != null) {
             retry.cancel(false);
         }
@@ -217,14 +243,17 @@ final class PolicyStore implements AutoCloseable {
         if (confirmable) {
             onStored.run();
         }
+        if (!failing) {
+            format.maintainBases(policy);
+        }
     }
 
-    private boolean tryWrite(Policy policy, boolean resumable) {
+    private boolean tryWrite(PolicySnapshot policy, boolean resumable) {
         try {
             checkDirectory();
-            StateFiles.writeMessage(nextPolicyFile, policy);
+            boolean whole = format.writePolicy(nextPolicyFile, policy);
             if (resumable) {
-                StateFiles.writeMessage(resumableFile, Int64Value.of(computeFileId(nextPolicyFile)));
+                StateFiles.writeMessage(resumableFile, Int64Value.of(computeResumableId(nextPolicyFile, whole)));
             }
             renameNextPolicy();
             checkDirectory();
@@ -279,7 +308,7 @@ final class PolicyStore implements AutoCloseable {
             return true;
         } catch (IOException e) {
             // A directory that was unusable and without a policy at the start has nothing to resume from.
-            return initialPolicy.equals(StoredPolicy.createEmpty(0)) && !Files.exists(resumableFile);
+            return initiallyUnusable && !Files.exists(resumableFile);
         }
     }
 

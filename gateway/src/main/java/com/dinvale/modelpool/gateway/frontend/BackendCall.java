@@ -194,7 +194,7 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
     }
 
     private int getGatewayCount() {
-        return Math.max(1, state.backend.getPolicy().getPolicy().getGatewaysCount());
+        return Math.max(1, state.backend.getPolicy().getSettings().getGatewaysCount());
     }
 
     /** Applies the {@code timeout} parameter, which an early admission did not know. */

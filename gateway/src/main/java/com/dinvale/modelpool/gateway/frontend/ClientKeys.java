@@ -6,15 +6,13 @@ import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.HeaderValues;
+import com.dinvale.modelpool.api.NamePatterns;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ClientKey;
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks {@code Authorization: Bearer KEY} against a policy. Confined to one event loop. */
@@ -28,17 +26,14 @@ final class ClientKeys {
     private static final Failure UNKNOWN_KEY = Failure.createInvalid(
             Reason.UNAUTHENTICATED, "the key in the header 'Authorization' is not a client key of the pool");
 
-    private record Grant(String keyName, Set<String> models, String tenant, boolean anyTenant) {}
-
     private final KeyMode mode;
     private final MessageDigest sha256 = Digests.createSha256();
-    private final Map<ByteString, Grant> grantsByHash = new HashMap<>();
-    private long indexedRevision;
 
     /** A call is checked at its headers, at its model's name and at its last byte, but hashed once. */
     private @Nullable String lastKey;
 
-    private @Nullable Grant lastGrant;
+    private long lastRevision;
+    private @Nullable ClientKey lastGrant;
 
     ClientKeys(KeyMode mode) {
         this.mode = mode;
@@ -61,47 +56,49 @@ final class ClientKeys {
         if (key.isEmpty()) {
             return MALFORMED_KEY;
         }
-        Grant grant = findGrant(policy, key);
+        ClientKey grant = findGrant(policy, key);
         if (grant == null) {
             return UNKNOWN_KEY;
         }
-        return modelName == null
-                        || grant.models().contains(modelName)
-                        || grant.models().contains("*")
+        return modelName == null || NamePatterns.matchesAny(grant.getModelsList(), modelName)
                 ? null
                 : Failure.createInvalid(
                         Reason.FORBIDDEN,
-                        "client key '" + grant.keyName() + "' does not name model '" + modelName + "'");
+                        "client key '" + grant.getName() + "' does not name model '" + modelName + "'");
     }
 
     /** As {@link #checkAccess}, for an inference request, whose key must also be allowed to name its tenant. */
     @Nullable
     Failure checkCall(PolicySnapshot policy, RequestHeaders headers, @Nullable String modelName) {
         Failure denial = checkAccess(policy, headers.clientKey(), modelName);
-        Grant grant = denial != null || headers.tenant() == null ? null : findGrant(policy, headers);
-        return grant == null || grant.anyTenant() || grant.tenant().equals(headers.tenant())
+        ClientKey grant = denial != null || headers.tenant() == null ? null : findGrant(policy, headers);
+        return grant == null || grant.getAnyTenant() || getTenant(grant).equals(headers.tenant())
                 ? denial
                 : Failure.createInvalid(
                         Reason.FORBIDDEN,
-                        "client key '" + grant.keyName() + "' belongs to tenant '" + grant.tenant()
+                        "client key '" + grant.getName() + "' belongs to tenant '" + getTenant(grant)
                                 + "' and cannot name tenant '" + headers.tenant()
                                 + "'; that needs a key created with --any-tenant");
     }
 
     /** Returns the sender of a request that {@link #checkCall} has accepted. Without a key, it may name any tenant. */
     Caller identifyCaller(PolicySnapshot policy, RequestHeaders headers) {
-        Grant grant = findGrant(policy, headers);
-        String keyTenant = grant == null ? "" : grant.tenant();
+        ClientKey grant = findGrant(policy, headers);
+        String keyTenant = grant == null ? "" : getTenant(grant);
         return new Caller(
-                grant == null ? "" : grant.keyName(),
+                grant == null ? "" : grant.getName(),
                 keyTenant,
                 Objects.requireNonNullElse(headers.tenant(), keyTenant),
                 headers.bulk());
     }
 
-    private @Nullable Grant findGrant(PolicySnapshot policy, RequestHeaders headers) {
+    private @Nullable ClientKey findGrant(PolicySnapshot policy, RequestHeaders headers) {
         String key = headers.clientKey();
         return key == null || mode == KeyMode.IGNORED ? null : findGrant(policy, key);
+    }
+
+    private static String getTenant(ClientKey key) {
+        return key.getTenant().isEmpty() ? key.getName() : key.getTenant();
     }
 
     private boolean isKeyRequired(PolicySnapshot policy) {
@@ -109,31 +106,18 @@ final class ClientKeys {
             case REQUIRED -> true;
             case REQUIRED_AFTER_FIRST_KEY ->
                 policy.getRevision() == 0
-                        || policy.getPolicy().getClientKeysCount() > 0
-                        || policy.getPolicy().getHasRevokedClientKey();
+                        || policy.getKeyCount() > 0
+                        || policy.getSettings().getHasRevokedClientKey();
             case OPTIONAL, IGNORED -> false;
         };
     }
 
     @SuppressWarnings("ReferenceEquality") // Comparing the contents would leak another caller's key through timing.
-    private @Nullable Grant findGrant(PolicySnapshot policy, String key) {
-        if (policy.getRevision() != indexedRevision) {
-            indexedRevision = policy.getRevision();
-            lastKey = null;
-            grantsByHash.clear();
-            for (ClientKey entry : policy.getPolicy().getClientKeysList()) {
-                grantsByHash.put(
-                        entry.getKeySha256(),
-                        new Grant(
-                                entry.getName(),
-                                Set.copyOf(entry.getModelsList()),
-                                entry.getTenant().isEmpty() ? entry.getName() : entry.getTenant(),
-                                entry.getAnyTenant()));
-            }
-        }
-        if (key != lastKey) {
+    private @Nullable ClientKey findGrant(PolicySnapshot policy, String key) {
+        if (key != lastKey || policy.getRevision() != lastRevision) {
+            lastRevision = policy.getRevision();
             lastKey = key;
-            lastGrant = grantsByHash.get(ByteString.copyFrom(sha256.digest(key.getBytes(ISO_8859_1))));
+            lastGrant = policy.findKeyByHash(ByteString.copyFrom(sha256.digest(key.getBytes(ISO_8859_1))));
         }
         return lastGrant;
     }

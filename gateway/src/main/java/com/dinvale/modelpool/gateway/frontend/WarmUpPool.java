@@ -155,7 +155,7 @@ final class WarmUpPool implements RouterHost<ByteBuf>, ByteBufPayloads {
                     .setWorkerId(workerId)
                     .setPolicyRevision(1)
                     .setSlotCount(SLOT_COUNT);
-            for (ModelPolicy model : policy.getPolicy().getModelsList()) {
+            for (ModelPolicy model : policy.listModels()) {
                 table.addReplicas(ReplicaStatus.newBuilder()
                         .setModel(model.getName())
                         .setDigest(DIGEST)

@@ -83,7 +83,9 @@ class ClientKeysTest {
     @Test
     void unrelatedRevisionDoesNotMakeADenialStale() {
         fixture.policyOnIoThreads = fixture.getPolicy();
-        fixture.setClientKeys(createKey("one", "echo"), createKey("added", "echo"));
+        fixture.setClientKeys(
+                createKey("one", "echo"),
+                createKey("added", "echo").toBuilder().setName("added").build());
         assertThat(postWithKey("Bearer wrong", "echo")).isEqualTo(401);
         assertThat(postWithKey("Bearer one", "hold")).isEqualTo(403);
         assertThat(postWithKey("Bearer added", "echo")).isIn(200, 503);

@@ -127,7 +127,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     }
 
     void setDeadline(Duration deadline) {
-        Policy.Builder next = policy.getPolicy().toBuilder().setRevision(policy.getRevision() + 1);
+        Policy.Builder next = policy.toPolicy().toBuilder().setRevision(policy.getRevision() + 1);
         next.getModelsBuilderList().forEach(model -> model.setDeadlineNanos(deadline.toNanos()));
         policy = new PolicySnapshot(next.build());
     }

@@ -336,7 +336,7 @@ public final class ClusterState {
     void setPolicy(PolicySnapshot next) {
         policy = next;
         zonesByGateway.clear();
-        next.getPolicy().getGatewaysList().forEach(gateway -> zonesByGateway.put(gateway.getId(), gateway.getZone()));
+        next.getSettings().getGatewaysList().forEach(gateway -> zonesByGateway.put(gateway.getId(), gateway.getZone()));
         changedNanos = getNanos();
     }
 

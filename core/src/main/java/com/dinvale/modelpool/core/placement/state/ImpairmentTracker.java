@@ -230,7 +230,7 @@ public final class ImpairmentTracker {
         if (examination.stalls.getScoreNanos(trustedIds) >= THRESHOLDS.impairedScoreNanos()) {
             return "its links to most gateways keep stalling";
         }
-        int minGatewayCount = Math.min(2, state.getPolicy().getPolicy().getGatewaysCount());
+        int minGatewayCount = Math.min(2, state.getPolicy().getSettings().getGatewaysCount());
         for (Map.Entry<String, EjectionStreak> entry : examination.streaksByModel.entrySet()) {
             EjectionStreak streak = entry.getValue();
             if (streak.lastNanos - streak.firstNanos >= THRESHOLDS.ejectionStreakNanos()

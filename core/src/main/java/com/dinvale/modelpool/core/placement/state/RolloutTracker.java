@@ -49,7 +49,7 @@ public final class RolloutTracker {
         messageNanosByGateway
                 .values()
                 .removeIf(nanos -> state.getNanos() - nanos >= PlacementThresholds.LIVENESS.suspectNanos());
-        List<GatewayMember> gateways = state.getPolicy().getPolicy().getGatewaysList();
+        List<GatewayMember> gateways = state.getPolicy().getSettings().getGatewaysList();
         // The share of a gateway is suspended only if it drains, or its peers do not hear it either.
         unreported = gateways.stream()
                 .anyMatch(gateway -> messageNanosByGateway.isEmpty()

@@ -142,7 +142,7 @@ public final class StateWriter {
         }
         changes.changed().forEach(this::applyModel);
         state.setPolicy(next);
-        Set<String> cordoned = Set.copyOf(next.getPolicy().getCordonedWorkersList());
+        Set<String> cordoned = Set.copyOf(next.getSettings().getCordonedWorkersList());
         for (Occupancy occupancy : state.getOccupancies()) {
             WorkerState worker = occupancy.getWorker();
             if (worker.isCordoned() != cordoned.contains(worker.getId())) {

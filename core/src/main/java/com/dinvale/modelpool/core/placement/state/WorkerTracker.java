@@ -93,7 +93,7 @@ public final class WorkerTracker {
         if (worker == null) {
             worker = new WorkerState(id, spec);
             worker.setCordoned(
-                    state.getPolicy().getPolicy().getCordonedWorkersList().contains(id));
+                    state.getPolicy().getSettings().getCordonedWorkersList().contains(id));
             state.addWorker(worker);
             lastJoinNanos = livenessClock.getNanos();
         }
@@ -187,7 +187,7 @@ public final class WorkerTracker {
         if (livenessNanos - lastLateJoinNanos >= LIVENESS.lateJoinGapNanos()) {
             state.getLateWorkers().removeAll();
         }
-        int gatewayCount = state.getPolicy().getPolicy().getGatewaysCount();
+        int gatewayCount = state.getPolicy().getSettings().getGatewaysCount();
         while (!heardWorkers.isEmpty() && heardWorkers.getFirst().isOverdue(livenessNanos)) {
             doubtfulWorkers.add(heardWorkers.removeFirst());
         }

@@ -47,7 +47,7 @@ public final class RoutingContext {
         Map<String, String> previousZones = zonesByGateway;
         policy = next;
         zonesByGateway = new TreeMap<>();
-        next.getPolicy().getGatewaysList().forEach(member -> zonesByGateway.put(member.getId(), member.getZone()));
+        next.getSettings().getGatewaysList().forEach(member -> zonesByGateway.put(member.getId(), member.getZone()));
         gatewayIds = List.copyOf(zonesByGateway.keySet());
         zone = zonesByGateway.getOrDefault(gatewayId, "");
         return !zonesByGateway.equals(previousZones);
