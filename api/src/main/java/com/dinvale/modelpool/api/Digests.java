@@ -25,6 +25,11 @@ public final class Digests {
         return PREFIX + HexFormat.of().formatHex(sha256);
     }
 
+    /** Returns whether {@link #parseDigest} accepts {@code text}. */
+    public static boolean isDigest(String text) {
+        return DIGEST.matcher(text.strip().toLowerCase(Locale.ROOT)).matches();
+    }
+
     /** Returns the canonical form of {@code text}, which may use either letter case. */
     public static String parseDigest(String text) {
         String digest = text.strip().toLowerCase(Locale.ROOT);

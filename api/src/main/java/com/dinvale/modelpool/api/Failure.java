@@ -14,6 +14,11 @@ public record Failure(Reason reason, String message, String fallback, int retryA
         this(reason, message, fallback, retryAfterMillis, false);
     }
 
+    /** Returns this reply with {@code detail} at the end of its message. */
+    public Failure withDetail(String detail) {
+        return new Failure(reason, message + detail, fallback, retryAfterMillis, degraded);
+    }
+
     /** Creates the reply to a request that is itself wrong. */
     public static Failure createInvalid(Reason reason, String detail) {
         return new Failure(reason, reason + ": " + detail, "", 0);

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.artifact;
 
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.format.Inspection;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,6 +40,9 @@ public interface ArtifactStore extends AutoCloseable {
                 .flatMap(Optional::stream)
                 .collect(Collectors.toMap(ApprovedArtifact::getDigest, artifact -> artifact));
     }
+
+    /** Returns the models in those of {@code digests} that the store has. A store of release 0.4.0 returns none. */
+    Map<String, Inspection> inspectArtifacts(List<String> digests);
 
     /** Returns the artifacts in the order of their digests. */
     List<StoredArtifact> listArtifacts();

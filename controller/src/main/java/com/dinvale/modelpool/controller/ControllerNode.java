@@ -90,7 +90,11 @@ public final class ControllerNode implements RunningNode {
                 .setHttpAddress(node.getAdvertisedAddress(node.httpPort()).toString())
                 .build();
         supervisor = new MemberSupervisor(identity, node.dataDirectory(), settings.peers(), network, nodeObserver);
-        artifacts = new ArtifactLookup(this::findArtifacts, adminExecutor);
+        artifacts = new ArtifactLookup(
+                this::findArtifacts,
+                digests ->
+                        settings.store() == null ? Map.of() : settings.store().inspectArtifacts(digests),
+                adminExecutor);
         epochs = new EpochOperations(supervisor);
         memberRoutes = new MemberRoutes(epochs, loop, adminExecutor);
 

@@ -236,7 +236,7 @@ class ModelProcessTest {
     @CsvSource(
             delimiter = '|',
             value = {
-                "weights|is not JSON",
+                "weights|is a text file; expected a first line of JSON",
                 "{\"load_ms\": 1}|has no compute_ms",
                 "{\"compute_ms\": -1}|compute_ms is '-1'",
                 "{\"compute_ms\": 1, \"compute\": \"spin\"}|compute is 'spin'"

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.api.format;
 
+import com.dinvale.modelpool.api.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -55,9 +56,18 @@ public final class FormatDetector {
 
     private FormatDetector() {}
 
-    /** Throws {@link com.dinvale.modelpool.api.InvalidInputException} for a damaged archive. */
+    /** Throws {@link InvalidInputException} for a damaged archive. */
     public static Inspection inspectPath(Path path) throws IOException {
         return Files.isDirectory(path) ? inspectDirectory(path, "a directory") : inspectSource(ByteSource.ofFile(path));
+    }
+
+    /** As {@link #inspectSource}, but a damaged archive is one without a model. */
+    public static Inspection inspectStored(ByteSource source) throws IOException {
+        try {
+            return inspectSource(source);
+        } catch (InvalidInputException e) {
+            return new Inspection("an archive that cannot be read (" + e.getMessage() + ")", List.of());
+        }
     }
 
     public static Inspection inspectSource(ByteSource source) throws IOException {

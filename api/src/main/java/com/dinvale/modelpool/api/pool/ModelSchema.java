@@ -41,6 +41,7 @@ public final class ModelSchema {
     public static final List<AddedKey> ADDED_KEYS = List.of(
             new AddedKey("worker_selector", 2, model -> model.getWorkerSelectorCount() > 0),
             new AddedKey("batching", 2, model -> model.getMaxBatchSize() > 0),
+            new AddedKey(ModelVersions.KEY, 2, model -> model.getVersionLabelsCount() > 0),
             new AddedKey("threads", 2, model -> model.getThreads() > 0),
             new AddedKey("isolation", 2, model -> model.getIsolation() != Isolation.ISOLATION_DEFAULT),
             new AddedKey("runtime", 2, model -> model.getRuntime().equals("python")));
@@ -52,6 +53,7 @@ public final class ModelSchema {
             "environment",
             "approved_digests",
             "active_digest",
+            ModelVersions.KEY,
             "canary",
             "memory",
             "deadline",
@@ -94,7 +96,8 @@ public final class ModelSchema {
                 .setRuntime(
                         fields.hasKey("runtime")
                                 ? fields.getChoice("runtime", List.of("synthetic", "onnx", "process", "python"))
-                                : "synthetic");
+                                : fields.hasKey("environment") ? "python" : "synthetic")
+                .setRuntimeOmitted(!fields.hasKey("runtime"));
         if (fields.hasKey("priority")) {
             model.setPriority(Priority.valueOf(fields.getChoice("priority", List.of("critical", "standard", "bulk"))
                     .toUpperCase(Locale.ROOT)));
@@ -114,6 +117,9 @@ public final class ModelSchema {
         }
         if (fields.hasKey("canary") && model.getApprovedCount() > 0) {
             parseCanary(fields.getMapping("canary", List.of("digest", "percent")), model);
+        }
+        if (fields.hasKey(ModelVersions.KEY)) {
+            ModelVersions.parseLabels(fields, model);
         }
         parseMemoryAndDeadline(fields, model);
         parseExecutionShape(fields, model);
@@ -251,13 +257,18 @@ public final class ModelSchema {
         Map<String, Object> entry = new LinkedHashMap<>();
         entry.put("name", model.getName());
         entry.put("priority", model.getPriority().name().toLowerCase(Locale.ROOT));
-        entry.put("runtime", model.getRuntime());
+        if (!model.getRuntimeOmitted()) {
+            entry.put("runtime", model.getRuntime());
+        }
         entry.put("approved_digests", listDigests(model));
         if (!model.getActiveDigest().isEmpty()) {
             entry.put("active_digest", model.getActiveDigest());
         }
         if (!Environments.listDigests(model).isEmpty()) {
             entry.put("environment", Environments.formatEnvironments(model));
+        }
+        if (model.getVersionLabelsCount() > 0) {
+            entry.put(ModelVersions.KEY, new TreeMap<>(model.getVersionLabelsMap()));
         }
         if (!model.getCanaryDigest().isEmpty()) {
             Map<String, Object> canary = new LinkedHashMap<>();

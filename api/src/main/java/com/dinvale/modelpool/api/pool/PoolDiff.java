@@ -58,6 +58,9 @@ public final class PoolDiff {
         Map<String, Object> newFields = flattenFields(after);
         Set<String> keys = new LinkedHashSet<>(oldFields.keySet());
         keys.addAll(newFields.keySet());
+        if (after.getRuntimeOmitted()) {
+            keys.remove("runtime");
+        }
         for (String key : keys) {
             if (!Objects.equals(oldFields.get(key), newFields.get(key))) {
                 lines.add(prefix + key + " " + oldFields.getOrDefault(key, "(unset)") + " -> "

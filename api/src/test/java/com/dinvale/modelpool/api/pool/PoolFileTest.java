@@ -142,6 +142,7 @@ class PoolFileTest {
                 .isEqualTo(ModelPolicy.newBuilder()
                         .setName("small")
                         .setRuntime("synthetic")
+                        .setRuntimeOmitted(true)
                         .setActiveDigest(FIRST_DIGEST)
                         .setMemoryDerived(true)
                         .setDeadlineNanos(10_000_000_000L)
@@ -322,5 +323,23 @@ class PoolFileTest {
     void missingFileIsDescribedInWords() {
         assertThatThrownBy(() -> PoolFile.readFile(Path.of("/absent.yaml")))
                 .hasMessage("cannot read pool file /absent.yaml: no such file: /absent.yaml");
+    }
+
+    @Test
+    void versionIsALabelOrTheUniquePrefixOfADigest() {
+        String first = "sha256:abcdef0" + "0".repeat(57);
+        String second = "sha256:abcdef1" + "0".repeat(57);
+        String revoked = "sha256:" + "f".repeat(64);
+        PoolFile pool = PoolFile.parseYaml("""
+                models:
+                  - {name: a, quota: {rate: 1}, approved_digests: [%1$s, %2$s], active_digest: %1$s,
+                     version_labels: {1: %1$s, V7: %2$s, old: %3$s}}
+                """.formatted(first, second, revoked));
+        ModelPolicy model = pool.models().getFirst();
+
+        assertThat(List.of("1", "V7", "ABCDEF1", "sha256:abcdef0", "abcdef", "v7", "old", ""))
+                .map(version -> ModelVersions.resolveVersion(model, version))
+                .containsExactly(first, second, second, first, "abcdef", "v7", "old", "");
+        assertThat(PoolFile.parseYaml(pool.formatYaml())).isEqualTo(pool);
     }
 }

@@ -3,6 +3,9 @@ package com.dinvale.modelpool.artifact.s3;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.format.ByteSource;
+import com.dinvale.modelpool.api.format.FormatDetector;
+import com.dinvale.modelpool.api.format.Inspection;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.*;
 import com.dinvale.modelpool.artifact.ArtifactStore;
@@ -29,6 +32,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
@@ -148,6 +152,44 @@ public final class S3Store implements ArtifactStore {
             }
             return Optional.of(artifact);
         });
+    }
+
+    @Override
+    public Map<String, Inspection> inspectArtifacts(List<String> digests) {
+        return digests.stream()
+                .gather(Gatherers.mapConcurrent(
+                        CONCURRENT_TRANSFERS,
+                        digest -> callServer(() -> inspectArtifact(digest))
+                                .map(inspection -> Map.entry(digest, inspection))))
+                .flatMap(Optional::stream)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    private Optional<Inspection> inspectArtifact(String digest) {
+        ListedObject content = listSuffixes(digest).get("");
+        if (content == null) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(FormatDetector.inspectStored(new ByteSource() {
+                @Override
+                public long getSize() {
+                    return content.sizeBytes();
+                }
+
+                @Override
+                public InputStream openRange(long offset, long length) {
+                    return length == 0
+                            ? InputStream.nullInputStream()
+                            : client.getObject(request -> request.bucket(layout.bucket())
+                                    .key(layout.getKey(digest, ""))
+                                    .range("bytes=" + offset + "-" + (offset + length - 1)));
+                }
+            }));
+        } catch (IOException e) {
+            throw new OperationFailedException(
+                    "cannot read the store's copy of " + digest + ": " + ErrorMessages.describeError(e), e);
+        }
     }
 
     private ChunkManifest computeManifest(String digest, long sizeBytes) {

@@ -1,6 +1,9 @@
 package com.dinvale.modelpool.artifact.store;
 
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.format.ByteSource;
+import com.dinvale.modelpool.api.format.FormatDetector;
+import com.dinvale.modelpool.api.format.Inspection;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.RetainedArtifacts;
 import com.dinvale.modelpool.artifact.StoreGrant;
@@ -9,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +42,20 @@ record LocalStore(String id, StoreDirectory directory, ClusterRegistry clusters)
             directory.syncIdleTime(artifact.getDigest());
         }
         return reply.build();
+    }
+
+    @Override
+    public Map<String, Inspection> inspectArtifacts(List<String> digests) throws IOException {
+        Map<String, Inspection> inspections = new HashMap<>();
+        for (String digest : digests) {
+            try {
+                inspections.put(
+                        digest, FormatDetector.inspectStored(ByteSource.ofFile(directory.getContentFile(digest))));
+            } catch (NoSuchFileException e) {
+                // An absent artifact is left out of the reply.
+            }
+        }
+        return inspections;
     }
 
     @Override

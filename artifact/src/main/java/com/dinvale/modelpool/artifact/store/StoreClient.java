@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.api.format.Inspection;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.RetainedArtifacts;
 import com.dinvale.modelpool.artifact.ArtifactStore;
@@ -146,6 +147,27 @@ public final class StoreClient implements ArtifactStore, StoreOperations {
                 .flatMap(reply -> reply.getArtifactsList().stream())
                 .forEach(artifact -> found.put(artifact.getDigest(), artifact));
         return found;
+    }
+
+    @Override
+    public Map<String, Inspection> inspectArtifacts(List<String> digests) {
+        Map<String, Inspection> inspections = new HashMap<>();
+        digests.stream()
+                .gather(Gatherers.windowFixed(StoreRoutes.MAX_RETAIN_DIGESTS))
+                .gather(Gatherers.mapConcurrent(CONCURRENT_TRANSFERS, this::inspectBatch))
+                .forEach(inspections::putAll);
+        return inspections;
+    }
+
+    private Map<String, Inspection> inspectBatch(List<String> digests) {
+        HttpResponse<InputStream> response =
+                sendRequest(createRequest("GET", StoreRoutes.FORMATS_PATH + "?digests=" + String.join(",", digests))
+                        .withBody(BodyPublishers.noBody(), BULK_REPLY_TIMEOUT)
+                        .withCredential(credentials.get(), 404));
+        byte[] body = readBody(response);
+        return response.statusCode() == 200
+                ? JsonMapper.shared().readerForMapOf(Inspection.class).readValue(body)
+                : Map.of();
     }
 
     @Override

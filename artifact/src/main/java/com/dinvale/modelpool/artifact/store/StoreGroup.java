@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.artifact.store;
 
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.format.Inspection;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.RetainedArtifacts;
 import com.dinvale.modelpool.artifact.StoreGrant;
@@ -99,6 +100,19 @@ final class StoreGroup implements StoreOperations, AutoCloseable {
             }
         });
         return RetainedArtifacts.newBuilder().addAllArtifacts(found.values()).build();
+    }
+
+    @Override
+    public Map<String, Inspection> inspectArtifacts(List<String> digests) throws IOException {
+        Map<String, Inspection> inspections = new HashMap<>(local.inspectArtifacts(digests));
+        List<String> absent = digests.stream()
+                .filter(digest -> !inspections.containsKey(digest))
+                .toList();
+        if (!absent.isEmpty()) {
+            collectReplies("an inspection", majorityCount, store -> store.inspectArtifacts(absent))
+                    .forEach(inspections::putAll);
+        }
+        return inspections;
     }
 
     /** A push or an approval between the two rounds keeps its own copies, from which the other stores refill. */

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.artifact.store;
 
+import com.dinvale.modelpool.api.format.Inspection;
 import com.dinvale.modelpool.api.proto.RetainedArtifacts;
 import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.artifact.StoredArtifact;
@@ -20,6 +21,9 @@ interface StoreOperations {
 
     /** Returns false if the artifact is absent, or was pushed or retained within {@code minimumIdleTime}. */
     boolean deleteArtifact(String digest, Duration minimumIdleTime, @Nullable String grant) throws IOException;
+
+    /** Returns the models in those of {@code digests} that are stored. */
+    Map<String, Inspection> inspectArtifacts(List<String> digests) throws IOException;
 
     void registerCluster(String clusterId) throws IOException;
 

@@ -40,6 +40,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class StoreRoutes {
     private static final int MAX_SLICE_BYTES = 1 << 20;
     public static final String ARTIFACTS_PATH = "/v1/artifacts";
+    static final String FORMATS_PATH = "/v1/formats";
     static final String GRANTS_PATH = "/v1/grants";
     static final String CLUSTERS_PATH = "/v1/clusters";
     /** As many as fit the request line. */
@@ -200,6 +201,7 @@ public final class StoreRoutes {
             return switch (call.method() + " " + call.uri().path()) {
                 case "GET " + ARTIFACTS_PATH -> listArtifacts(stores, call);
                 case "POST " + ARTIFACTS_PATH -> retainArtifacts(stores, call);
+                case "GET " + FORMATS_PATH -> createJson(stores.inspectArtifacts(parseDigests(call, "digests")));
                 case "POST " + GRANTS_PATH -> issueGrant(stores, call);
                 case "GET " + CLUSTERS_PATH -> createJson(stores.listClusters());
                 case "POST " + CLUSTERS_PATH -> registerCluster(stores, call);
@@ -239,11 +241,16 @@ public final class StoreRoutes {
     }
 
     private static FullHttpResponse retainArtifacts(StoreOperations stores, HttpCall call) throws IOException {
-        List<String> digests = Stream.of(getParameter(call, "retain").split(",", -1))
+        return HttpReply.createResponse(
+                200,
+                BINARY,
+                stores.retainArtifacts(parseDigests(call, "retain")).toByteArray());
+    }
+
+    private static List<String> parseDigests(HttpCall call, String parameter) {
+        return Stream.of(getParameter(call, parameter).split(",", -1))
                 .map(Digests::parseDigest)
                 .toList();
-        return HttpReply.createResponse(
-                200, BINARY, stores.retainArtifacts(digests).toByteArray());
     }
 
     private FullHttpResponse issueGrant(StoreOperations stores, HttpCall call) throws IOException {

@@ -1,10 +1,10 @@
 package com.dinvale.modelpool.cli.admin;
 
-import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.client.admin.AdminClient;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -18,23 +18,41 @@ public final class ApproveCommand extends EditCommand {
     @Parameters(index = "0", paramLabel = "MODEL")
     String name = "";
 
-    @Parameters(index = "1", paramLabel = "DIGEST")
+    @Parameters(index = "1", paramLabel = "DIGEST", description = VERSION_HELP)
     String digestText = "";
 
     @Option(names = "--reapprove", description = "Allow a digest that was revoked.")
     boolean reapprove;
 
+    @Option(
+            names = "--label",
+            paramLabel = "LABEL",
+            description = "Name the digest, also one that is approved already.")
+    @Nullable
+    String label;
+
     @Override
     protected void runCommand(AdminClient client) {
-        String digest = Digests.parseDigest(digestText);
-        editModels(client, name, "approve " + name, reapprove, model -> addApproval(model, digest));
+        String digest = resolveDigest(client, name, digestText);
+        editModels(client, name, "approve " + name, reapprove, model -> {
+            ModelPolicy approving = addApproval(model, digest);
+            return label == null
+                    ? approving
+                    : approving.toBuilder().putVersionLabels(label, digest).build();
+        });
     }
 
+    /** A new digest gets the environment of the active one. */
     static ModelPolicy addApproval(ModelPolicy model, String digest) {
-        return ModelSchema.listDigests(model).contains(digest)
-                ? model
-                : model.toBuilder()
-                        .addApproved(ApprovedArtifact.newBuilder().setDigest(digest))
-                        .build();
+        if (ModelSchema.listDigests(model).contains(digest)) {
+            return model;
+        }
+        ApprovedArtifact active = model.getApprovedList().stream()
+                .filter(artifact -> artifact.getDigest().equals(model.getActiveDigest()))
+                .findFirst()
+                .orElse(ApprovedArtifact.getDefaultInstance());
+        return model.toBuilder()
+                .addApproved(active.toBuilder().setDigest(digest))
+                .build();
     }
 }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.admin;
 
+import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.client.admin.AdminReply;
 import java.time.Duration;
@@ -47,6 +48,14 @@ abstract class ChangeCommand extends AdminCommand {
                 .toList());
         if (changes.size() > MAX_PRINTED_CHANGES) {
             lines.add("... and " + (changes.size() - MAX_PRINTED_CHANGES) + " more");
+        }
+        JsonNode warnings = result.path("warnings");
+        warnings.valueStream()
+                .limit(MAX_PRINTED_CHANGES)
+                .forEach(line -> System.err.println("modelpool: " + line.asString()));
+        if (dryRun && !warnings.isEmpty()) {
+            printResult(result, String.join("\n", lines));
+            throw new OperationFailedException("dry run: " + warnings.size() + " of the models would not load");
         }
         String verdict = changes.isEmpty()
                 ? "No changes; " + subject + " is at revision "

@@ -7,6 +7,10 @@ import com.dinvale.modelpool.api.pool.ModelEntry;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.artifact.ArtifactStore;
+import com.dinvale.modelpool.artifact.StoreGrant;
+import com.dinvale.modelpool.artifact.StoredArtifact;
+import com.dinvale.modelpool.cli.artifact.StoreOptions;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.client.admin.AdminReply;
 import java.util.List;
@@ -18,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A read-modify-write of one model or of the pool. If another change of it comes in between, it starts again, so that neither is lost. */
 abstract class EditCommand extends ChangeCommand {
+    static final String VERSION_HELP = "A digest, its unique prefix, or a label of the model.";
+
     private static final long MAX_BACKOFF_NANOS = 200_000_000;
 
     /** Edits the model {@code name}, or with null every model. */
@@ -72,6 +78,29 @@ abstract class EditCommand extends ChangeCommand {
         ModelPolicy after = dropInvalidCanary(edit.apply(before));
         checkEdit(client, List.of(before), List.of(after));
         return sendChange(client, path, ModelEntry.formatJson(after), OptionalLong.of(revision), options);
+    }
+
+    static ModelPolicy fetchModel(AdminClient client, String name) {
+        AdminReply reply = client.sendRequest("GET", "/v1/pool/models/" + encodeUriPart(name), null);
+        if (reply.status() == 404) {
+            return GetCommand.fetchPool(client).models().stream()
+                    .filter(model -> model.getName().equals(name))
+                    .findFirst()
+                    .orElseThrow(() -> new InvalidInputException("the pool has no model '" + name + "'"));
+        }
+        reply.requireSuccess();
+        return ModelEntry.parseJson(name, reply.body().getBytes(UTF_8));
+    }
+
+    /** Returns the digest that {@code text} names, which may be one that the model {@code name} has yet to approve. */
+    final String resolveDigest(AdminClient client, String name, String text) {
+        return VersionLookup.resolveDigest(client, name, text, () -> {
+            try (ArtifactStore store = new StoreOptions().openStore(cluster, StoreGrant.Access.READ)) {
+                return store.listArtifacts().stream()
+                        .map(StoredArtifact::digest)
+                        .toList();
+            }
+        });
     }
 
     /** A canary ends when its digest is revoked or becomes the active one. */

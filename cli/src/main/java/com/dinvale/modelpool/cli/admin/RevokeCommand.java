@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.cli.admin;
 
-import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
@@ -22,7 +21,7 @@ import tools.jackson.databind.JsonNode;
             "If it was active, the last version that served before it takes over; if there is none, the last approved one."
         })
 public final class RevokeCommand extends EditCommand {
-    @Parameters(arity = "1..2", paramLabel = "[MODEL] DIGEST", hideParamSyntax = true)
+    @Parameters(arity = "1..2", paramLabel = "[MODEL] DIGEST", hideParamSyntax = true, description = VERSION_HELP)
     List<String> arguments = new ArrayList<>();
 
     private String digest = "";
@@ -30,8 +29,8 @@ public final class RevokeCommand extends EditCommand {
 
     @Override
     protected void runCommand(AdminClient client) {
-        digest = Digests.parseDigest(arguments.getLast());
         name = arguments.size() == 2 ? arguments.getFirst() : null;
+        digest = VersionLookup.resolveDigest(client, name, arguments.getLast(), List::of);
         editModels(
                 client, name, "revoke " + String.join(" ", arguments), false, model -> removeApproval(client, model));
     }

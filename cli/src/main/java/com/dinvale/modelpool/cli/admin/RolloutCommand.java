@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.cli.admin;
 
-import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.pool.ModelSchema;
@@ -14,6 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** Changes a model's active digest, and follows the replacement of its replicas. */
 @Command(
@@ -38,7 +38,7 @@ public final class RolloutCommand {
         @Parameters(index = "0", paramLabel = "MODEL")
         String name = "";
 
-        @Parameters(index = "1", paramLabel = "DIGEST")
+        @Parameters(index = "1", paramLabel = "DIGEST", description = VERSION_HELP)
         String digestText = "";
 
         @Option(names = "--approve", description = "Approve the digest in the same change.")
@@ -57,7 +57,7 @@ public final class RolloutCommand {
 
         @Override
         protected void runCommand(AdminClient client) {
-            String digest = Digests.parseDigest(digestText);
+            String digest = resolveDigest(client, name, digestText);
             if (percent != null && !(percent >= 0 && percent <= 100)) {
                 throw new InvalidInputException("--percent is " + percent + "; expected a number from 0 to 100");
             }
@@ -68,6 +68,13 @@ public final class RolloutCommand {
                 }
                 ModelPolicy.Builder edited = ApproveCommand.addApproval(model, digest).toBuilder();
                 if (percent == null) {
+                    JsonNode previous = digest.equals(model.getActiveDigest())
+                                    || !ModelSchema.listDigests(model).contains(digest)
+                            ? MissingNode.getInstance()
+                            : fetchRollout(client, name).path("undo_version");
+                    if (previous.path("digest").asString("").equals(digest)) {
+                        edited.setRuntime(previous.path("runtime").asString());
+                    }
                     return edited.setActiveDigest(digest).build();
                 }
                 if (model.getActiveDigest().isEmpty() || model.getActiveDigest().equals(digest)) {

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.cli.artifact;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.pool.ModelVersions;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.artifact.StoredArtifact;
@@ -129,10 +130,21 @@ public final class ArtifactsCommand {
         @Parameters(paramLabel = "DIGEST", description = "Digests to check (default: every stored or approved one).")
         List<String> digests = new ArrayList<>();
 
+        private static String resolveDigest(ArtifactStore store, String text) {
+            String stored = Digests.isDigest(text)
+                    ? null
+                    : ModelVersions.findByPrefix(
+                            text,
+                            store.listArtifacts().stream()
+                                    .map(StoredArtifact::digest)
+                                    .toList());
+            return stored == null ? Digests.parseDigest(text) : stored;
+        }
+
         @Override
         int runTask(ArtifactStore store) {
-            Set<String> selected =
-                    new TreeSet<>(digests.stream().map(Digests::parseDigest).toList());
+            Set<String> selected = new TreeSet<>(
+                    digests.stream().map(text -> resolveDigest(store, text)).toList());
             if (selected.isEmpty()) {
                 selected.addAll(readApprovals().keySet());
                 store.listArtifacts().forEach(artifact -> selected.add(artifact.digest()));

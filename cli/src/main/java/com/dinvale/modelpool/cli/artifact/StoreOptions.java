@@ -63,7 +63,7 @@ public class StoreOptions {
     }
 
     /** Opens the store for a client command; without {@code --store}, the local cluster's or the leader's. */
-    ArtifactStore openStore(ClusterOptions cluster, StoreGrant.Access access) {
+    public ArtifactStore openStore(ClusterOptions cluster, StoreGrant.Access access) {
         ClusterManifest manifest = cluster.findManifest();
         if (url == null && manifest != null) {
             url = manifest.requireLocalAddresses().store();

@@ -60,7 +60,10 @@ public final class InferCommand implements Callable<Integer> {
             description = "Tensor name for --text and --data-file. Default: ${DEFAULT-VALUE}.")
     String inputName = "input";
 
-    @Option(names = "--digest", paramLabel = "DIGEST", description = "Approved digest to use. Default: any.")
+    @Option(
+            names = {"--digest", "--label"},
+            paramLabel = "VERSION",
+            description = "Approved digest, its prefix or its label. Default: any.")
     String digest = "";
 
     @Option(

@@ -120,7 +120,7 @@ public final class AdminClient implements AutoCloseable {
         } catch (CompletionException e) {
             throw new OperationFailedException(
                     "no controller answers at " + controllers + " over " + scheme.replace("://", "") + ": "
-                            + e.getCause(),
+                            + ErrorMessages.describeError(e),
                     e);
         }
     }

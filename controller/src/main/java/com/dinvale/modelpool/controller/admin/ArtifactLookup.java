@@ -3,6 +3,7 @@ package com.dinvale.modelpool.controller.admin;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.format.Inspection;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.EnvironmentApprovals;
@@ -18,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,6 +34,7 @@ public final class ArtifactLookup {
     private static final Duration MAX_RESULT_AGE = MIN_IDLE_TIME.dividedBy(2);
 
     private final Function<List<String>, Map<String, ApprovedArtifact>> finder;
+    private final Function<List<String>, Map<String, Inspection>> inspector;
     private final Executor executor;
 
     /** The artifacts that the store had among {@code digests}, in a lookup that began at {@code startNanos}. */
@@ -77,7 +80,12 @@ public final class ArtifactLookup {
         }
     }
 
-    public ArtifactLookup(Function<List<String>, Map<String, ApprovedArtifact>> finder, Executor executor) {
+    /** {@code inspector} finds the models in artifacts. Both functions block, and throw if the store is down. */
+    public ArtifactLookup(
+            Function<List<String>, Map<String, ApprovedArtifact>> finder,
+            Function<List<String>, Map<String, Inspection>> inspector,
+            Executor executor) {
+        this.inspector = inspector;
         this.finder = finder;
         this.executor = executor;
     }
@@ -87,7 +95,17 @@ public final class ArtifactLookup {
         if (digests.isEmpty()) {
             return CompletableFuture.completedFuture(Map.of());
         }
-        return CompletableFuture.supplyAsync(() -> finder.apply(digests), executor)
+        return callStore(() -> finder.apply(digests), executor);
+    }
+
+    /** Blocks, and returns the models in those of {@code digests} that the store has. */
+    Map<String, Inspection> inspectArtifacts(List<String> digests) {
+        return callStore(() -> inspector.apply(digests), Thread::startVirtualThread)
+                .join();
+    }
+
+    private static <T> CompletableFuture<T> callStore(Supplier<T> call, Executor executor) {
+        return CompletableFuture.supplyAsync(call, executor)
                 .orTimeout(ADMIN.lookupTimeout().toNanos(), TimeUnit.NANOSECONDS)
                 .handle((found, failure) -> {
                     if (failure != null) {

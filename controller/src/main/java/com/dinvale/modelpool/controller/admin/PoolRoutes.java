@@ -22,6 +22,7 @@ import com.dinvale.modelpool.core.policy.EnvironmentApprovals;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.core.policy.ReserveCheck;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -62,7 +63,14 @@ public final class PoolRoutes {
             AdminRequest request, @Nullable UnacknowledgedChange entry, long arrivalNanos) {}
 
     /** The reply to a change. {@code revision} is what the next change of the same scope takes as {@code If-Match}. */
-    record ChangeResult(long revision, List<String> changes) {}
+    record ChangeResult(
+            long revision,
+            List<String> changes,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
+        ChangeResult(long revision, List<String> changes) {
+            this(revision, changes, List.of());
+        }
+    }
 
     record HistoryView(long revision, String time, String author, String summary, List<String> changes) {}
 
@@ -319,11 +327,19 @@ public final class PoolRoutes {
     }
 
     private CompletableFuture<UnconfirmedChanges.Change> checkAndCommit(
-            Submission submission, PoolChange change, ReplicatedState state) {
-        change.checkPreconditions(state.policy(), state.message().getRevocationsList());
+            Submission submission, PoolChange requested, ReplicatedState state) {
+        requested.checkPreconditions(state.policy(), state.message().getRevocationsList());
+        RuntimeDetection detection = RuntimeDetection.detectRuntimes(
+                requested.models(), state.policy(), submission.entry() == null, store::inspectArtifacts);
+        PoolChange change = requested.withModels(detection.models());
         SchemaCheck.checkMembers(state.policy(), change.models(), memberPoller);
         return CompletableFuture.completedFuture(change)
-                .thenComposeAsync(_ -> lookUpAndCommit(submission, change, Set.of()), loop);
+                .thenComposeAsync(_ -> lookUpAndCommit(submission, change, Set.of()), loop)
+                .thenApply(done -> done.reply() instanceof ChangeResult result
+                        ? new UnconfirmedChanges.Change(
+                                done.revision(),
+                                new ChangeResult(result.revision(), result.changes(), detection.warnings()))
+                        : done);
     }
 
     /** Looks up the digests of {@code change} that it approves anew for any model, and {@code requiredDigests}. */

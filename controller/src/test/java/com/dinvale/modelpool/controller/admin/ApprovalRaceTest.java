@@ -55,7 +55,7 @@ class ApprovalRaceTest implements StateWriter {
         Executor executor = Thread::startVirtualThread;
         new PoolRoutes(
                         this,
-                        new ArtifactLookup(this::findArtifacts, executor),
+                        new ArtifactLookup(this::findArtifacts, _ -> Map.of(), executor),
                         (_, _) -> {},
                         Map::of,
                         loop,

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dinvale.modelpool.api.format.DetectedModel;
+import com.dinvale.modelpool.api.format.Inspection;
+import com.dinvale.modelpool.api.format.ModelFormat;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -18,6 +21,7 @@ import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Changes of single models and merges, in a pool with the models {@code a} and {@code b} at revision 2. */
 class ModelRoutesTest implements StateWriter {
+    private final Map<String, Inspection> inspections = new HashMap<>();
     private RouteTable routes;
     private final List<Runnable> delayedLookups = new ArrayList<>();
     private ReplicatedState state =
@@ -56,6 +61,7 @@ class ModelRoutesTest implements StateWriter {
                                         .setDigest(digest)
                                         .setSizeBytes(1)
                                         .build())),
+                digests -> inspections,
                 lookup -> {
                     if (storeDelayed) {
                         delayedLookups.add(lookup);
@@ -121,6 +127,35 @@ class ModelRoutesTest implements StateWriter {
 
         assertThat(reply.toString()).isEqualTo("{\"revision\":2,\"changes\":[]}");
         assertThat(state.policy().getRevision()).isEqualTo(3);
+    }
+
+    @Test
+    void omittedRuntimeIsDetectedOnlyForANewDigest() {
+        for (char digit : "ac".toCharArray()) {
+            inspections.put(
+                    "sha256:" + String.valueOf(digit).repeat(64),
+                    new Inspection("an ONNX model", List.of(List.of(new DetectedModel(ModelFormat.ONNX, "")))));
+        }
+
+        sendRequest("PUT", "/v1/pool?merge", "", formatPool(formatModel("a", 'a', 5), formatModel("c", 'c', 1)));
+
+        assertThat(state.policy().findModel("a").getRuntime()).isEqualTo("synthetic");
+        assertThat(state.policy().findModel("c").getRuntime()).isEqualTo("onnx");
+        assertThat(state.policy().findModel("c").getRuntimeOmitted()).isFalse();
+        inspections.clear();
+        sendRequest("PUT", "/v1/pool/models/c", "", formatModel("c", 'c', 2));
+        assertThat(state.policy().findModel("c").getRuntime()).isEqualTo("onnx");
+    }
+
+    @Test
+    void dryRunNamesAnArtifactThatWillNotLoad() {
+        inspections.put("sha256:" + "c".repeat(64), new Inspection("a RAR archive", List.of()));
+        String model = formatModel("c", 'c', 1).replace("\"name\"", "\"runtime\":\"onnx\",\"name\"");
+
+        assertThat(sendRequest("PUT", "/v1/pool/models/c?dry_run", "", model)
+                        .at("/warnings/0")
+                        .asString())
+                .contains("models[c] will not load", "is a RAR archive; expected an .onnx");
     }
 
     @Test

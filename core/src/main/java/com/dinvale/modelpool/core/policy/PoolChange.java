@@ -43,6 +43,10 @@ public record PoolChange(
         this(models, List.of(), expectedRevision, prune, reapprove, null, new ChangeScope.WholePool());
     }
 
+    public PoolChange withModels(List<ModelPolicy> next) {
+        return new PoolChange(next, tenants, expectedRevision, prune, reapprove, backup, scope);
+    }
+
     /** The pool is not at the expected revision. */
     public static final class StaleRevisionException extends ChangeRefusedException {
         StaleRevisionException(String message) {

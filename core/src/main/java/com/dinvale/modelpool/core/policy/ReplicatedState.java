@@ -257,11 +257,12 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
         }
     }
 
-    /** Returns whether {@code next} is a new model, approves a digest or an environment anew, or has another limit on requests. */
+    /** Returns whether {@code next} is a new model, makes another version valid in requests, or has another limit on requests. */
     private boolean changesValidRequests(ModelPolicy next) {
         ModelPolicy current = policy.findModel(next.getName());
         return current == null
                 || current.getMaxRequestBytes() != next.getMaxRequestBytes()
+                || !current.getVersionLabelsMap().equals(next.getVersionLabelsMap())
                 || !current.getApprovedList().containsAll(next.getApprovedList());
     }
 

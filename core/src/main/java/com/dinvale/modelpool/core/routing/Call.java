@@ -105,7 +105,14 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         Target target = queue.isBackedUp() ? null : queue.selectTarget(criteria, nowNanos);
         Failure refusal = queue.admission.checkCapacity(criteria, target, getRemainingNanos(nowNanos), nowNanos);
         if (refusal != null) {
-            failCall(refusal);
+            failCall(
+                    timeoutNanos
+                                    < Math.min(
+                                            model.getExecutionNanos(),
+                                            model.getPolicy().getDeadlineNanos())
+                            ? refusal.withDetail("; the request's own timeout is " + Durations.formatNanos(timeoutNanos)
+                                    + " (the parameter timeout counts microseconds)")
+                            : refusal);
             return;
         }
         state = State.ADMITTED;

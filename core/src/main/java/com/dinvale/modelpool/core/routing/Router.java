@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.pool.ModelVersions;
 import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.DemandReport;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -59,7 +59,8 @@ public final class Router<P> {
     /** Starts admission, which may invoke callbacks of {@code caller}. Returns null if it has failed already. */
     public @Nullable CallHandle<P> startCall(InferenceCall<P> caller) {
         ModelRoute<P> route = routes.openRoute(caller.getModelName());
-        String digest = caller.getModelVersion().toLowerCase(Locale.ROOT);
+        String digest =
+                route == null ? "" : ModelVersions.resolveVersion(route.model.getPolicy(), caller.getModelVersion());
         Failure failure = checkRequest(caller, route, digest);
         if (failure != null) {
             if (route != null) {
@@ -103,8 +104,8 @@ public final class Router<P> {
         if (!digest.isEmpty() && !route.model.isApproved(digest)) {
             return Failure.createInvalid(
                     Reason.UNKNOWN_MODEL,
-                    "model '" + route.model.name + "' has no version " + quote(caller.getModelVersion())
-                            + "; a version is an approved digest, or empty for any");
+                    "model '" + route.model.name + "' has no version " + quote(caller.getModelVersion()) + "; "
+                            + ModelVersions.describeVersions(route.model.getPolicy()));
         }
         return null;
     }

@@ -256,7 +256,10 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
         } else {
             runOnConnection(new Admission(
                     this,
-                    needsSignature ? state.backend.findSignature(modelName, Metadata.toDigest(modelVersion)) : null));
+                    needsSignature
+                            ? state.backend.findSignature(
+                                    modelName, Metadata.resolveVersion(state, modelName, modelVersion))
+                            : null));
         }
     }
 

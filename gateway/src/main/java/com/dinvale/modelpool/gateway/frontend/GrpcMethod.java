@@ -98,7 +98,8 @@ enum GrpcMethod {
             return new Refusal(failure);
         }
         if (this == MODEL_READY) {
-            boolean ready = state.backend.isModelReady(request.getName(), Metadata.toDigest(request.getVersion()));
+            boolean ready = state.backend.isModelReady(
+                    request.getName(), Metadata.resolveVersion(state, request.getName(), request.getVersion()));
             return new Reply(ModelReadyResponse.newBuilder().setReady(ready).build());
         }
         ModelMetadataResponse model = Metadata.describeModel(state, request.getName(), request.getVersion());

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.pool.ModelVersions;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -11,7 +12,6 @@ import com.dinvale.modelpool.api.proto.inference.DataType;
 import com.dinvale.modelpool.api.proto.inference.ModelConfig;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.api.proto.inference.ServerMetadataResponse;
-import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ final class Metadata {
         return stale != null ? stale : denial;
     }
 
-    /** Returns null if the caller may see the model and {@code version} is empty or one of its approved digests. */
+    /** Returns null if the caller may see the model and {@code version} is empty or names one of its approved digests. */
     static @Nullable Failure checkModel(FrontendState state, @Nullable String clientKey, String name, String version) {
         PolicySnapshot policy = state.backend.getPolicy();
         Failure failure = state.checkLease(policy.getRevision(), name);
@@ -45,26 +45,34 @@ final class Metadata {
         if (failure != null) {
             return failure;
         }
-        if (policy.findModel(name) == null) {
+        ModelPolicy model = policy.findModel(name);
+        if (model == null) {
             return Failure.createInvalid(Reason.UNKNOWN_MODEL, "the pool has no model '" + name + "'");
         }
-        return version.isEmpty() || policy.findApproval(name, toDigest(version)) != null
+        return version.isEmpty() || policy.findApproval(name, ModelVersions.resolveVersion(model, version)) != null
                 ? null
                 : Failure.createInvalid(
-                        Reason.UNKNOWN_MODEL, "model '" + name + "' has no approved version '" + version + "'");
+                        Reason.UNKNOWN_MODEL,
+                        "model '" + name + "' has no approved version '" + version + "'; "
+                                + ModelVersions.describeVersions(model));
     }
 
-    static String toDigest(String version) {
-        return version.toLowerCase(Locale.ROOT);
+    /** Returns the digest that {@code version} names; empty for an empty one. */
+    static String resolveVersion(FrontendState state, String name, String version) {
+        ModelPolicy model = version.isEmpty() ? null : state.backend.getPolicy().findModel(name);
+        return model == null ? version : ModelVersions.resolveVersion(model, version);
     }
 
     /** Describes a model that {@link #checkModel} has accepted. It has no tensors until a replica has been ready. */
     static ModelMetadataResponse describeModel(FrontendState state, String name, String version) {
         ModelPolicy model = Objects.requireNonNull(state.backend.getPolicy().findModel(name));
         ModelSignature signature = Objects.requireNonNullElse(
-                state.backend.findSignature(name, toDigest(version)), ModelSignature.getDefaultInstance());
+                state.backend.findSignature(name, ModelVersions.resolveVersion(model, version)),
+                ModelSignature.getDefaultInstance());
         return ModelMetadataResponse.newBuilder()
                 .setName(name)
+                .addAllVersions(
+                        model.getVersionLabelsMap().keySet().stream().sorted().toList())
                 .addAllVersions(model.getApprovedList().stream()
                         .map(ApprovedArtifact::getDigest)
                         .toList())

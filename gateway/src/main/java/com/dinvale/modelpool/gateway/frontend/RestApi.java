@@ -132,7 +132,7 @@ final class RestApi {
         if (modelPath.action().equals("ready")) {
             return RestReplies.encodeModelReadiness(
                     Objects.requireNonNull(state.backend.getPolicy().findModel(name)),
-                    state.backend.isModelReady(name, Metadata.toDigest(modelPath.version())));
+                    state.backend.isModelReady(name, Metadata.resolveVersion(state, name, modelPath.version())));
         }
         ModelMetadataResponse model = Metadata.describeModel(state, name, modelPath.version());
         return modelPath.action().isEmpty()

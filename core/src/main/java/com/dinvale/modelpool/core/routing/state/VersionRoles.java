@@ -57,7 +57,8 @@ public record VersionRoles(ModelPolicy policy, ModelRouting routing) {
             return null;
         }
         if (!digest.equals(policy.getActiveDigest())) {
-            return "only the active digest " + policy.getActiveDigest() + " is loaded";
+            return "only the active digest " + policy.getActiveDigest()
+                    + " is loaded, so a retry will not help; omit the version, or load it with 'modelpool rollout start --percent 0'";
         }
         return digest.equals(routing.getStoppedDigest()) ? "its rollout is halted or blocked" : null;
     }

@@ -1,0 +1,76 @@
+package com.dinvale.modelpool.controller.admin;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.format.Inspection;
+import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The models of a change, each with a runtime. One that omits {@code runtime} gets that of its artifact if its active digest is
+ * new. Otherwise it keeps its runtime, so a stored policy keeps its meaning, and a revocation never needs the store.
+ *
+ * @param warnings one line for each artifact that was inspected and that its runtime will not load
+ */
+record RuntimeDetection(List<ModelPolicy> models, List<String> warnings) {
+    /**
+     * Blocks in {@code inspector}, which returns the inspection of each digest that the store has. With {@code checksAll}, it
+     * also gets the new digests of the models that name their runtime.
+     */
+    static RuntimeDetection detectRuntimes(
+            List<ModelPolicy> requested,
+            PolicySnapshot current,
+            boolean checksAll,
+            Function<List<String>, Map<String, Inspection>> inspector) {
+        List<String> digests = requested.stream()
+                .filter(model -> (checksAll || model.getRuntimeOmitted()) && isNew(model, current))
+                .map(ModelPolicy::getActiveDigest)
+                .distinct()
+                .toList();
+        Map<String, Inspection> inspections = digests.isEmpty() ? Map.of() : inspector.apply(digests);
+        List<ModelPolicy> models = new ArrayList<>();
+        List<String> warnings = new ArrayList<>();
+        for (ModelPolicy model : requested) {
+            Inspection inspection = inspections.get(model.getActiveDigest());
+            inspection = inspection != null && isNew(model, current) ? inspection : null;
+            ModelPolicy resolved = model.getRuntimeOmitted()
+                    ? model.toBuilder()
+                            .clearRuntimeOmitted()
+                            .setRuntime(selectRuntime(model, current.findModel(model.getName()), inspection))
+                            .build()
+                    : model;
+            String problem = inspection == null
+                    ? null
+                    : inspection.findProblem(model.getRuntimeOmitted() ? null : model.getRuntime());
+            if (problem != null) {
+                warnings.add(
+                        "models[" + model.getName() + "] will not load: " + model.getActiveDigest() + " is " + problem);
+            }
+            models.add(resolved);
+        }
+        return new RuntimeDetection(models, warnings);
+    }
+
+    private static boolean isNew(ModelPolicy model, PolicySnapshot current) {
+        return !model.getActiveDigest().isEmpty()
+                && current.findApproval(model.getName(), model.getActiveDigest()) == null;
+    }
+
+    private static String selectRuntime(
+            ModelPolicy model, @Nullable ModelPolicy before, @Nullable Inspection inspection) {
+        String detected = inspection == null ? null : inspection.findRuntime();
+        if (detected != null) {
+            return detected;
+        }
+        if (before == null || !ModelSchema.listDigests(before).contains(model.getActiveDigest())) {
+            return model.getRuntime();
+        }
+        boolean returns = !before.getActiveDigest().equals(model.getActiveDigest())
+                && before.getPreviousVersion().getDigest().equals(model.getActiveDigest());
+        return returns ? before.getPreviousVersion().getRuntime() : before.getRuntime();
+    }
+}
