@@ -84,6 +84,7 @@ final class BatchJoiner {
         try (Arena arena = Arena.ofConfined()) {
             List<Tensor> joined = TensorRows.joinRows(
                     inputs, byteCount -> arena.allocate(byteCount).asByteBuffer());
+            control.getContext().setRunningIndex(BatchContext.JOINED_INDEX);
             model.runInference(new TensorBatch(joined, first.outputNames(), parameters), control, splitter);
         } catch (RuntimeException | OutOfMemoryError e) {
             // The cause may be one request, or the size of them all.

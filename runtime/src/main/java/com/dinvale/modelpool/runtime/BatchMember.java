@@ -38,12 +38,12 @@ final class BatchMember implements Model.OutputSink {
     }
 
     /** Precedes each run. Returns false, and sets the error, if the inputs do not match {@code signature}. */
-    boolean decodeRequest(Signature signature, boolean acceptsUndeclared) {
+    boolean decodeRequest(Signature signature, boolean acceptsAny) {
         if (request != null && checksums == null) {
             checksums = new ArrayList<>();
         }
         try {
-            request = signature.decodeRequest(input, acceptsUndeclared);
+            request = signature.decodeRequest(input, acceptsAny);
         } catch (RuntimeException | OutOfMemoryError e) {
             error = e;
         }

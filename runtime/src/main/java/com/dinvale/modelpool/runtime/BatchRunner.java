@@ -16,14 +16,12 @@ final class BatchRunner {
 
     private final Model model;
     private final @Nullable UnpackedArchive archive;
-    private final boolean acceptsUndeclared;
     private final BatchJoiner joiner;
 
-    BatchRunner(Model model, @Nullable UnpackedArchive archive, ModelRuntime runtime) {
+    BatchRunner(Model model, @Nullable UnpackedArchive archive) {
         this.model = model;
         this.archive = archive;
         joiner = new BatchJoiner(model);
-        acceptsUndeclared = runtime == ModelRuntime.PROCESS;
     }
 
     Model getModel() {
@@ -53,7 +51,7 @@ final class BatchRunner {
     private void runOnce(List<BatchMember> members, boolean joins, RequestControl control) {
         List<BatchMember> valid = new ArrayList<>(members.size());
         for (int index = 0; index < members.size(); index++) {
-            if (members.get(index).decodeRequest(model.getSignature(), acceptsUndeclared)) {
+            if (members.get(index).decodeRequest(model.getSignature(), model.checksOwnInputs())) {
                 valid.add(members.get(index));
             }
         }

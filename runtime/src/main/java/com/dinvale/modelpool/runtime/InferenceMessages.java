@@ -13,6 +13,7 @@ import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import com.google.gson.JsonPrimitive;
 import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
@@ -76,7 +77,8 @@ final class InferenceMessages {
                                     .map(JsonElement::getAsLong)
                                     .toList()
                             : List.of(),
-                    ranked));
+                    ranked,
+                    new JsonPrimitive(true).equals(entry.get("optional"))));
         }
         return entries;
     }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.runtime;
 
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a runtime needs in order to load a model.
@@ -9,6 +10,13 @@ import java.nio.file.Path;
  * @param lockableBytes how much of an archive's files may be locked in memory
  * @param threadCount the slots that one request holds, if the worker has that many
  * @param directory for this replica's files, relative to the working directory; the worker deletes it after the exit
+ * @param environment the unpacked environment of a Python model
  */
 record LoadRequest(
-        Path artifact, long memoryBytes, long lockableBytes, int slotCount, int threadCount, Path directory) {}
+        Path artifact,
+        long memoryBytes,
+        long lockableBytes,
+        int slotCount,
+        int threadCount,
+        Path directory,
+        @Nullable Path environment) {}

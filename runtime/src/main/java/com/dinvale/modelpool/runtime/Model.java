@@ -8,6 +8,16 @@ import java.util.List;
 interface Model {
     Signature getSignature();
 
+    /** Returns whether it gets any inputs, whatever its signature says. */
+    default boolean checksOwnInputs() {
+        return false;
+    }
+
+    /** Returns how many batches it can hold at once. */
+    default int getMaxBatchCount() {
+        return Integer.MAX_VALUE;
+    }
+
     /**
      * Computes on the calling thread, and passes the outputs to {@code sink} once: at least those
      * that {@code request} names, or all if it names none. The inputs match the signature; if

@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -165,6 +166,7 @@ final class ModelChannel implements AutoCloseable {
             case UnpackedArchive.DiskFullException e ->
                 startFrame(index, ModelProtocol.DISK_FULL, Long.BYTES).putLong(e.neededBytes);
             case UnpackedArchive.FilesEvictedException _ -> startFrame(index, ModelProtocol.FILES_EVICTED, 0);
+            case DependencyFailedException _ -> setReply(index, ModelProtocol.DEPENDENCY_FAILED, message);
             case OutOfMemoryError _ -> startFrame(index, ModelProtocol.OUT_OF_MEMORY, 0);
             case OperationFailedException _ -> setReply(index, ModelProtocol.FAILED, message);
             default -> setReply(index, ModelProtocol.FAILED, encodeText(ErrorMessages.describeError(error)));
@@ -179,11 +181,27 @@ final class ModelChannel implements AutoCloseable {
         sendFrame(ModelProtocol.DETAIL, encodeText(detail));
     }
 
-    private synchronized void sendFrame(byte kind, byte[] body) throws IOException {
-        try (NativeBlock frame = new NativeBlock(ModelProtocol.REPLY_PREFIX_BYTES + body.length)) {
-            frame.bytes.putInt(body.length).put(kind).putLong(0).putLong(0).put(body);
-            socket.sendBytes(frame.address, frame.bytes.position());
+    void sendFrame(byte kind, byte[] body) throws IOException {
+        sendFrame(kind, body, output.bytes.slice(0, 0), new byte[0]);
+    }
+
+    /** Sends a frame at once, whose body has three parts. {@code middle} is in native memory, and is not copied. */
+    synchronized void sendFrame(byte kind, byte[] start, ByteBuffer middle, byte[] end) throws IOException {
+        int startBytes = ModelProtocol.REPLY_PREFIX_BYTES + start.length;
+        try (NativeBlock frame = new NativeBlock(startBytes + end.length)) {
+            frame.bytes.putInt(start.length + middle.remaining() + end.length).put(kind);
+            frame.bytes.putLong(0).putLong(0).put(start).put(end);
+            socket.sendBytes(frame.address, startBytes);
+            if (middle.hasRemaining()) {
+                socket.sendBytes(MemorySegment.ofBuffer(middle).address(), middle.remaining());
+            }
+            socket.sendBytes(frame.address + startBytes, end.length);
         }
+    }
+
+    /** For the frames that answer those of {@link #sendFrame} within a batch. */
+    UnixSocket getSocket() {
+        return socket;
     }
 
     /** Sends the first {@code finishedCount} replies, which are final, while request {@code keptIndex} is running. */

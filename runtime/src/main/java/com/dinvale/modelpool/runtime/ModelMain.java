@@ -133,20 +133,22 @@ public final class ModelMain {
         long loadLimitBytes = request.getLong();
         long lockableBytes = request.getLong();
         int threadsPerRequest = request.getInt();
+        String[] paths = UTF_8.decode(request).toString().split("\0", -1);
         LoadRequest load = new LoadRequest(
-                Path.of(UTF_8.decode(request).toString()),
+                Path.of(paths[0]),
                 memoryBytes,
                 lockableBytes,
                 threadCount,
                 threadsPerRequest,
-                Path.of(Long.toString(launchId)));
+                Path.of(Long.toString(launchId)),
+                paths.length > 1 ? Path.of(paths[1]) : null);
         long budgetBytes = memoryBytes + ModelProtocol.RUNTIME_HEADROOM_BYTES;
         long parsedFileBytes = runtime == ModelRuntime.ONNX ? Files.size(load.artifact()) : 0;
         ProcessMemory.recordBase();
         ProcessMemory.setBudgetBytes(Math.min(loadLimitBytes, budgetBytes + parsedFileBytes));
         UnpackedArchive archive = runtime.unpackArchive(load);
         Model loaded = runtime.loadModel(load, archive);
-        BatchRunner batchRunner = new BatchRunner(loaded, archive, runtime);
+        BatchRunner batchRunner = new BatchRunner(loaded, archive);
         long warmUpNanos = batchRunner.warmUp(ThreadIds.getCurrent());
         if (archive != null) {
             archive.finishLoad();
@@ -165,6 +167,7 @@ public final class ModelMain {
         DataOutputStream output = new DataOutputStream(reply);
         output.writeLong(warmUpNanos);
         output.writeLong(archive == null ? 0 : archive.sumMappedBytes());
+        output.writeInt(loaded.getMaxBatchCount());
         output.writeUTF(loaded.getSuspension().name());
         loaded.getSignature().writeTo(output);
         for (int threadId : loaded.getHelperThreadIds()) {

@@ -51,11 +51,11 @@ public final class ModelProtocol {
     /** First frame of every connection: the 8-byte launch id, the 4-byte thread index and the 4-byte thread id. */
     public static final byte HELLO = 0;
 
-    /** To the process: the 8-byte monotonic time of the hand-over, the 8-byte sizes of the model's memory, of the limit for its load and of what it may lock, the 4-byte number of threads of a request, and the artifact's path. */
+    /** To the process: the 8-byte monotonic time of the hand-over, the 8-byte sizes of the model's memory, of the limit for its load and of what it may lock, the 4-byte number of threads of a request, and the artifact's path, which a NUL and the path of its environment may follow. */
     public static final byte LOAD = 1;
 
     /**
-     * From the process: the 8-byte time of a warm-up request, the 8-byte size of the archive's mapped files, the name of a
+     * From the process: the 8-byte time of a warm-up request, the 8-byte size of the archive's mapped files, the 4-byte number of batches that it can hold, the name of a
      * {@link Suspension}, a {@link Signature}, and the 4-byte id of each thread that helps requests to compute.
      */
     public static final byte LOADED = 2;
@@ -65,7 +65,8 @@ public final class ModelProtocol {
 
     /**
      * To the process on a request thread's connection: a batch of requests. The body has the 4-byte id of the model, the 4-byte number of its slots,
-     * a 4-byte 1 if the requests may be joined and else 0, the 4-byte number of its requests, the 4-byte size of each, and then the tensor batch of each. The process answers
+     * a 4-byte 1 if the requests may be joined and else 0, the 4-byte number of its requests, the 4-byte size of each, and then the tensor batch of each. For
+     * Python, the 8-byte time at which each is stopped and their tenant follow. The process answers
      * with one frame for each request, in their order, or with one {@link #BATCH_TOO_LARGE}.
      */
     public static final byte REQUEST = 4;
@@ -128,6 +129,21 @@ public final class ModelProtocol {
 
     /** To the process, like {@link #LOAD_SHARED}: the 4-byte id of a model that has no request. From it: no body. */
     public static final byte UNLOAD = 21;
+
+    /**
+     * From the process, on the connection of a batch of one request: a call to another model. The body has the 4-byte size of
+     * its name, a NUL and its version, those, and a tensor batch.
+     */
+    public static final byte CHILD_CALL = 40;
+
+    /** From the process, after its calls: the batch needs no slot until they end. The body is the 4-byte number of batches that it can hold. */
+    public static final byte CHILD_WAIT = 41;
+
+    /** To the process, for each call, once the batch has slots again: the 4-byte size of a failure's message, that, and any result. */
+    public static final byte CHILD_RESULT = 42;
+
+    /** From the process: which call of a request had no result. */
+    public static final byte DEPENDENCY_FAILED = 43;
 
     /** How a request is kept from using a slot that it has lost. */
     public enum Suspension {

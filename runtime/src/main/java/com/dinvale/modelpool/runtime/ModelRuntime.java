@@ -76,7 +76,7 @@ public enum ModelRuntime {
                 }
                 yield new ProgramModel(archive, request);
             }
-            case PYTHON -> throw new InvalidInputException("this worker cannot run the runtime python");
+            case PYTHON -> new PythonModel(archive, request);
         };
     }
 }

@@ -100,8 +100,19 @@ final class Program {
         started.complete(this);
     }
 
+    /** The program follows the slots of the batch of {@code control}, until {@link #endBatch}. */
+    void beginBatch(RequestControl control) {
+        control.setSuspensionHandler(
+                suspended -> setHeldSlots(control.getThreadId(), suspended ? 0 : control.getSlotCount()));
+    }
+
+    void endBatch(RequestControl control) {
+        control.setSuspensionHandler(null);
+        removeBatch(control.getThreadId());
+    }
+
     /** The batch on thread {@code threadId} has begun, or has lost or regained its slots. */
-    synchronized void setHeldSlots(int threadId, int slotCount) {
+    private synchronized void setHeldSlots(int threadId, int slotCount) {
         if (requests.put(threadId, readGrant(threadId, slotCount)) != null || slotCount == 0) {
             // The worker may have moved the other batches too. A preemption must reach even the newest thread.
             requests.replaceAll((id, grant) -> readGrant(id, grant.slotCount));
@@ -127,7 +138,7 @@ final class Program {
         return meter.getShares();
     }
 
-    synchronized void removeBatch(int threadId) {
+    private synchronized void removeBatch(int threadId) {
         if (cpuBudget == null) {
             cpuBudget = new BackgroundCpuBudget(System::nanoTime, BackgroundCpuBudget.readCpuNanos(listProcesses()));
         }
@@ -282,7 +293,18 @@ final class Program {
     /** The program has answered that it is ready. */
     void recordReadiness() {
         permanentPids.addAll(listProcesses());
+        bindNewThreads();
+    }
+
+    void bindNewThreads() {
         threads.listThreads(listProcesses());
+    }
+
+    /** Returns the anonymous memory of the processes, in which shared pages count once. It visits every page. */
+    long measureProportionalBytes() {
+        return listProcesses().stream()
+                .mapToLong(child -> ProcessTree.parseBytes(ProcessTree.readFile(child, "smaps_rollup"), "Pss_Anon"))
+                .sum();
     }
 
     /** The program has answered further calls, so a child for the connection of the first has had time to exit. */

@@ -22,8 +22,18 @@ final class ProgramCommand {
 
     private ProgramCommand() {}
 
+    /**
+     * Must be called on the thread that starts the program, because Landlock lets it follow the links of that thread only.
+     * A socket's path is limited to 107 bytes, which a data directory may exceed.
+     */
+    static Path getSocket(LoadRequest request) throws IOException {
+        return Path.of("/proc/" + ThreadIds.getCurrent() + "/cwd")
+                .resolve(request.directory())
+                .resolve("model.sock");
+    }
+
     static ProcessBuilder createBuilder(
-            ProgramManifest manifest, Path workingDirectory, Path homeDirectory, Path socket, LoadRequest request)
+            ProgramManifest manifest, Path workingDirectory, Path homeDirectory, LoadRequest request)
             throws IOException {
         checkLineEnding(workingDirectory, manifest.command().getFirst());
         // env comes first, because it would take a program whose path contains "=" for a variable.
@@ -48,7 +58,7 @@ final class ProgramCommand {
                 "-XX:ErgoHeapSizeLimit=" + Math.max(MIN_JAVA_HEAP_BYTES, request.memoryBytes() / 4 * 3),
                 (own, added) -> added + " " + own);
         environment.put("MODELPOOL_MEMORY_BYTES", Long.toString(request.memoryBytes()));
-        environment.put("MODELPOOL_SOCKET", socket.toString());
+        environment.put("MODELPOOL_SOCKET", getSocket(request).toString());
         environment.put("MODELPOOL_THREADS", threads);
         environment.put("MODELPOOL_SLOTS", Integer.toString(request.slotCount()));
         return builder;

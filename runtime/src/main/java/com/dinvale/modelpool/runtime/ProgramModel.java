@@ -47,15 +47,11 @@ final class ProgramModel implements Model {
         long startNanos = System.nanoTime();
         Path manifestFile = archive.findModelFile("process");
         ProgramManifest manifest = ProgramManifest.readManifest(manifestFile);
-        // A socket's path is limited to 107 bytes, which a data directory may exceed. Landlock lets the program
-        // follow the links of this thread only.
-        socket = Path.of("/proc/" + ThreadIds.getCurrent() + "/cwd")
-                .resolve(request.directory())
-                .resolve("model.sock");
+        socket = ProgramCommand.getSocket(request);
         Path homeDirectory = Files.createDirectory(request.directory().resolve("home"));
         program = new Program(
                 ProgramCommand.createBuilder(
-                        manifest, Objects.requireNonNull(manifestFile.getParent()), homeDirectory, socket, request),
+                        manifest, Objects.requireNonNull(manifestFile.getParent()), homeDirectory, request),
                 homeDirectory,
                 archive.allowsOpenForWriting());
         modelPath =
@@ -133,6 +129,11 @@ final class ProgramModel implements Model {
     }
 
     @Override
+    public boolean checksOwnInputs() {
+        return signature.inputs().isEmpty();
+    }
+
+    @Override
     public void finishLoad() {
         program.beginServing();
     }
@@ -150,15 +151,13 @@ final class ProgramModel implements Model {
     @Override
     public void beginBatch(RequestControl control) {
         readinessMonitor.beginRequest();
-        control.setSuspensionHandler(
-                suspended -> program.setHeldSlots(control.getThreadId(), suspended ? 0 : control.getSlotCount()));
+        program.beginBatch(control);
     }
 
     @Override
     public void endBatch(RequestControl control) {
         readinessMonitor.endRequest();
-        control.setSuspensionHandler(null);
-        program.removeBatch(control.getThreadId());
+        program.endBatch(control);
     }
 
     @Override

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestControl {
     private final Thread thread = Thread.currentThread();
     private final int threadId;
+    private final BatchContext context = new BatchContext(this);
     private long sequence;
     private int slotCount;
     private volatile boolean cancelled;
@@ -20,6 +21,7 @@ final class RequestControl {
     private @Nullable Runnable splitHandler;
     private boolean begun;
     private volatile boolean suspended;
+    private boolean waiting;
     private boolean timed;
     private long startCpuNanos;
     private long timerNanos;
@@ -71,6 +73,20 @@ final class RequestControl {
         }
     }
 
+    synchronized void splitRunningBatch() {
+        splitBatch(sequence);
+    }
+
+    /** The timer does not run while the request waits for other models. */
+    synchronized void setWaiting(boolean next) {
+        updateTimer();
+        waiting = next;
+    }
+
+    BatchContext getContext() {
+        return context;
+    }
+
     /** {@code handler} runs on the control thread, with the lock of this object. */
     synchronized void setSplitHandler(Runnable handler) {
         splitHandler = handler;
@@ -104,7 +120,7 @@ final class RequestControl {
 
     private long updateTimer() {
         long nowNanos = System.nanoTime();
-        timerNanos = Math.min(timerLimitNanos, timerNanos + (suspended ? 0 : nowNanos - timerUpdateNanos));
+        timerNanos = Math.min(timerLimitNanos, timerNanos + (suspended || waiting ? 0 : nowNanos - timerUpdateNanos));
         timerUpdateNanos = nowNanos;
         return timerNanos;
     }

@@ -82,6 +82,7 @@ final class RequestLoop {
             members.add(new BatchMember(body.slice(offset, inputBytes), position, position));
             offset += inputBytes;
         }
+        control.getContext().beginBatch(channel, body.slice(offset, body.limit() - offset), memberCount);
         startEvictionCount = runner.getEvictionCount();
         runner.runBatch(members, joins, control);
         int keptIndex;
@@ -146,6 +147,7 @@ final class RequestLoop {
                         channel.freeLargeReplies();
                     }
                 }
+                control.getContext().setRunningIndex(index);
                 return runningIndex == index;
             }
         }

@@ -73,7 +73,7 @@ final class SharedModels {
             throw runtime.explainRejection(artifact, e);
         }
         try {
-            BatchRunner runner = new BatchRunner(model, null, runtime);
+            BatchRunner runner = new BatchRunner(model, null);
             ByteArrayOutputStream reply = new ByteArrayOutputStream();
             DataOutputStream output = new DataOutputStream(reply);
             output.writeLong(runner.warmUp(threadId));

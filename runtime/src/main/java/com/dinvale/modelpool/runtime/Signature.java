@@ -41,10 +41,9 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
 
     /**
      * Throws {@link InvalidInputException} unless the model has the requested outputs, and {@code batch} holds each
-     * required input once, as declared. {@code acceptsUndeclared} applies to a signature without inputs.
+     * required input once, as declared. With {@code acceptsAny}, only the outputs are checked.
      */
-    TensorBatch decodeRequest(ByteBuffer batch, boolean acceptsUndeclared) {
-        boolean acceptsAny = acceptsUndeclared && inputs.isEmpty();
+    TensorBatch decodeRequest(ByteBuffer batch, boolean acceptsAny) {
         int tensorCount = batch.remaining() < Integer.BYTES
                 ? 0
                 : batch.slice().order(ByteOrder.LITTLE_ENDIAN).getInt();

@@ -34,8 +34,7 @@ final class SpareWarmUp {
         try (ServerSocketChannel listener =
                 ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(UnixDomainSocketAddress.of(socketName))) {
             ProcessMemory.recordBase();
-            BatchRunner runner =
-                    new BatchRunner(new SyntheticModel(artifact, BUFFER_BYTES), null, ModelRuntime.SYNTHETIC);
+            BatchRunner runner = new BatchRunner(new SyntheticModel(artifact, BUFFER_BYTES), null);
             Files.delete(artifact);
             Thread.ofPlatform().name("warm-up").daemon().start(() -> server.accept(socketName, runner));
             try (SocketChannel socket = listener.accept()) {

@@ -20,6 +20,7 @@ final class UnixSocket implements AutoCloseable {
     private static final int MAX_ADDRESS_BYTES = 110;
     private static final short POLLIN = 1;
     private static final int SHUT_WR = 1;
+    private static final int SHUT_RDWR = 2;
 
     private static final MemorySegment POLL = Libc.findFunction("poll");
     private static final MemorySegment RECV = Libc.findFunction("recv");
@@ -87,6 +88,11 @@ final class UnixSocket implements AutoCloseable {
     /** Any thread may call this, but not after {@link #close}. */
     void shutdownOutput() {
         Libc.callFunction(Libc.findFunction("shutdown"), descriptor, SHUT_WR, 0, 0);
+    }
+
+    /** As {@link #shutdownOutput}, and also ends a read. */
+    void shutdownBoth() {
+        Libc.callFunction(Libc.findFunction("shutdown"), descriptor, SHUT_RDWR, 0, 0);
     }
 
     /** Must be called once. */

@@ -61,7 +61,8 @@ final class GatewaySession implements LinkListener<GatewayMessage, WorkerMessage
 
     @Override
     public void onMessage(GatewayMessage message, ByteBuf payload) {
-        Objects.requireNonNull(session).onMessage(message, message.hasDispatch() ? payload.retain() : null);
+        Objects.requireNonNull(session)
+                .onMessage(message, message.hasDispatch() || message.hasChildResult() ? payload.retain() : null);
     }
 
     @Override

@@ -4,6 +4,9 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Cancel;
+import com.dinvale.modelpool.api.proto.ChildCall;
+import com.dinvale.modelpool.api.proto.ChildCredit;
+import com.dinvale.modelpool.api.proto.ChildResult;
 import com.dinvale.modelpool.api.proto.DesiredReplica;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.Eviction;
@@ -63,6 +66,7 @@ final class WorkerFixture implements AutoCloseable {
     record Reply(WorkerMessage message, List<Tensor> outputs, List<Parameter> parameters) {}
 
     final List<ReplicaFailure> failures = new CopyOnWriteArrayList<>();
+    final List<Reply> childCalls = new CopyOnWriteArrayList<>();
     final CpuIsolation isolation;
     volatile boolean imageChanged;
     volatile boolean imageStalled;
@@ -155,6 +159,18 @@ final class WorkerFixture implements AutoCloseable {
         }
     }
 
+    /** Ends the call in {@code request} with {@code failure}, or if that is empty with its own inputs as the result. */
+    void answerChildCall(Reply request, String failure) {
+        ChildCall call = request.message().getChildCall();
+        ChildResult.Builder result = ChildResult.newBuilder()
+                .setAttemptId(call.getAttemptId())
+                .setCallId(call.getCallId())
+                .setFailure(failure);
+        ByteBuf outputs = encodeInputs(ParameterRecords.NONE, request.outputs().toArray(Tensor[]::new));
+        loop.execute(() -> session.onMessage(
+                GatewayMessage.newBuilder().setChildResult(result).build(), outputs));
+    }
+
     private void onMessage(WorkerMessage message, ByteBuf payload) {
         List<Tensor> outputs = List.of();
         List<Parameter> parameters = List.of();
@@ -163,6 +179,18 @@ final class WorkerFixture implements AutoCloseable {
             outputs = batch.tensors();
             parameters = ParameterRecords.decodeParameters(batch.parameterRecords());
             payload.release();
+        }
+        if (message.hasChildCall()) {
+            ChildCredit.Builder credit = ChildCredit.newBuilder()
+                    .setAttemptId(message.getChildCall().getAttemptId())
+                    .setCallId(message.getChildCall().getCallId());
+            if (payload == null) {
+                loop.execute(() -> session.onMessage(
+                        GatewayMessage.newBuilder().setChildCredit(credit).build(), null));
+            } else {
+                childCalls.add(new Reply(message, outputs, parameters));
+            }
+            return;
         }
         Refused refused = message.getRefused();
         if (refused.getCause() == Refused.Cause.BUSY && refused.getRunNanos() > 0) {
@@ -328,6 +356,7 @@ final class WorkerFixture implements AutoCloseable {
                                 .setAttemptId(id)
                                 .setModel(name)
                                 .setDigest(getDigest(name))
+                                .setTenant("tenant-1")
                                 .setStopNanos(loop.getNanos() + timeout.toNanos())
                                 .setDeadlineNanos(loop.getNanos() + TIMEOUT.toNanos())),
                 lastInput,

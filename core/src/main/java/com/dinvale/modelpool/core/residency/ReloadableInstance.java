@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.residency;
 
 import com.dinvale.modelpool.api.ExecutionShape;
+import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.InputChecksum;
 import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -130,6 +131,16 @@ final class ReloadableInstance<P> implements Instance<P> {
             @Override
             public void split(List<RequestOutcome<P>> finished, int keptIndex) {
                 completion.split(finished, keptIndex);
+            }
+
+            @Override
+            public Dispatch getDispatch(int index) {
+                return completion.getDispatch(index);
+            }
+
+            @Override
+            public void callModels(List<ModelCall<P>> calls, Consumer<List<RequestOutcome<P>>> receiver) {
+                completion.callModels(calls, receiver);
             }
         });
     }

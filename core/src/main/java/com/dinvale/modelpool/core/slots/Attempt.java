@@ -3,6 +3,8 @@ package com.dinvale.modelpool.core.slots;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.Refused;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One dispatch on a worker. Its gateway gets exactly one reply, from {@link #refuse} or {@link #complete}. */
@@ -79,6 +81,9 @@ abstract class Attempt<P> {
 
     /** The attempt has been handed to the model process, or is queued and expected to start in {@code waitNanos}. */
     abstract void onAccepted(long waitNanos);
+
+    /** As {@link ReplicaExecutor.Completion#callModels}. {@code receiver} never runs during a call of the scheduler. */
+    abstract void callModels(List<ReplicaExecutor.ModelCall<P>> calls, Consumer<List<RequestOutcome<P>>> receiver);
 
     /** The attempt will have no result. Releases its input unless it has started. */
     abstract void refuse(Refused.Cause cause, long freeInNanos);

@@ -1,9 +1,12 @@
 package com.dinvale.modelpool.core.slots;
 
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.Refused;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Attempts of one replica that its executor runs together. It holds all of its slots, or none. */
 final class Batch<P> implements ReplicaExecutor.Completion<P> {
@@ -15,24 +18,36 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
     final int slotCount;
     final long startNanos;
     private final ReplicaExecutor.Execution execution;
+    private final Scheduler scheduler;
     private final Listener<P> listener;
     private boolean running = true;
+    private boolean awaitsCalls;
     private boolean ended;
+    private long callNanos;
     private long changeNanos;
     private long earlierRunNanos;
 
     /** Receives the executor's completion. */
     interface Listener<P> {
         void onCompleted(Batch<P> batch, List<RequestOutcome<P>> outcomes, ExecutionTime time);
+
+        /** {@code batch} has begun or ended a wait for other models. */
+        void onWaitChanged(Batch<P> batch);
     }
 
     /** Starts {@code attempts} on {@code slotIndexes}. */
-    Batch(SlotReplica<P> replica, List<Attempt<P>> attempts, BitSet slotIndexes, long nowNanos, Listener<P> listener) {
+    Batch(
+            SlotReplica<P> replica,
+            List<Attempt<P>> attempts,
+            BitSet slotIndexes,
+            Scheduler scheduler,
+            Listener<P> listener) {
+        this.scheduler = scheduler;
         this.replica = replica;
         this.attempts = attempts;
         slotCount = slotIndexes.cardinality();
-        startNanos = nowNanos;
-        changeNanos = nowNanos;
+        startNanos = scheduler.getNanos();
+        changeNanos = startNanos;
         this.listener = listener;
         List<P> inputs = new ArrayList<>(attempts.size());
         for (int index = 0; index < attempts.size(); index++) {
@@ -65,6 +80,34 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
         }
     }
 
+    @Override
+    public Dispatch getDispatch(int index) {
+        return attempts.get(index).dispatch;
+    }
+
+    @Override
+    public void callModels(List<ReplicaExecutor.ModelCall<P>> calls, Consumer<List<RequestOutcome<P>>> receiver) {
+        long waitStartNanos = scheduler.getNanos();
+        setRunning(false, waitStartNanos);
+        awaitsCalls = true;
+        listener.onWaitChanged(this);
+        attempts.getFirst().callModels(calls, outcomes -> {
+            callNanos += scheduler.getNanos() - waitStartNanos;
+            awaitsCalls = false;
+            receiver.accept(outcomes);
+            listener.onWaitChanged(this);
+        });
+    }
+
+    /** Returns whether it waits for slots. */
+    boolean isSuspended() {
+        return !running && !awaitsCalls;
+    }
+
+    boolean awaitsCalls() {
+        return awaitsCalls;
+    }
+
     boolean isRunning() {
         return running;
     }
@@ -94,7 +137,7 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
 
     /** Returns the time for which a batch that has ended was suspended. */
     long getSuspendedNanos() {
-        return changeNanos - startNanos - earlierRunNanos;
+        return changeNanos - startNanos - earlierRunNanos - callNanos;
     }
 
     long getProgressNanos() {

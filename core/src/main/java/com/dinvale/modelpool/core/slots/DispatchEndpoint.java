@@ -3,6 +3,8 @@ package com.dinvale.modelpool.core.slots;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ChildCredit;
+import com.dinvale.modelpool.api.proto.ChildResult;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
@@ -169,7 +171,7 @@ public final class DispatchEndpoint<P> {
             this.output = output;
         }
 
-        /** Takes ownership of {@code payload}, which is present exactly if the message is a dispatch. */
+        /** Takes ownership of {@code payload}, which is present exactly if the message is a dispatch or a child's result. */
         public void onMessage(GatewayMessage message, @Nullable P payload) {
             switch (message.getBodyCase()) {
                 case DISPATCH -> {
@@ -184,6 +186,18 @@ public final class DispatchEndpoint<P> {
                     }
                 }
                 case RESULT_CREDIT -> onResultCredit(message.getResultCredit().getAttemptId(), message.getChannelId());
+                case CHILD_CREDIT -> {
+                    ChildCredit credit = message.getChildCredit();
+                    PendingCalls<P> calls = findCalls(message.getChannelId(), credit.getAttemptId());
+                    if (calls != null) {
+                        calls.sendInputs(credit.getCallId(), this::sendMessage);
+                    }
+                }
+                case CHILD_RESULT ->
+                    onChildResult(
+                            message.getChildResult(),
+                            message.getChannelId(),
+                            Objects.requireNonNull(payload, "payload"));
                 case PROBE -> onProbe(message.getProbe(), message.getChannelId());
                 case POLICY_EXCERPT -> onExcerpt(message.getPolicyExcerpt());
                 default -> {}
@@ -239,6 +253,24 @@ public final class DispatchEndpoint<P> {
                 attempt = other.channelId == messageChannelId ? other.attempts.get(attemptId) : null;
             }
             return attempt;
+        }
+
+        private @Nullable PendingCalls<P> findCalls(long messageChannelId, long attemptId) {
+            SessionAttempt attempt = findAttempt(messageChannelId, attemptId);
+            return attempt == null ? null : attempt.pendingCalls;
+        }
+
+        private void onChildResult(ChildResult result, long messageChannelId, P outputs) {
+            PendingCalls<P> calls = findCalls(messageChannelId, result.getAttemptId());
+            if (calls == null || !calls.isPending(result.getCallId())) {
+                payloads.release(outputs);
+            } else if (result.getFailure().isEmpty()) {
+                calls.finishCall(result.getCallId(), RequestOutcome.ofResult(outputs));
+            } else {
+                payloads.release(outputs);
+                calls.finishCall(
+                        result.getCallId(), RequestOutcome.ofError(Completed.Status.MODEL_FAILED, result.getFailure()));
+            }
         }
 
         private void onResultCredit(long attemptId, long messageChannelId) {
@@ -319,6 +351,12 @@ public final class DispatchEndpoint<P> {
             @Nullable
             HeldResult<P> held;
 
+            /** Those of its last wait. */
+            @Nullable
+            PendingCalls<P> pendingCalls;
+
+            private int callCount;
+
             SessionAttempt(Dispatch dispatch, SlotReplica<P> replica, P input) {
                 super(dispatch, input, payloads.getByteCount(input), scheduler.getNanos());
                 this.replica = replica;
@@ -342,8 +380,26 @@ public final class DispatchEndpoint<P> {
             }
 
             @Override
+            void callModels(List<ReplicaExecutor.ModelCall<P>> calls, Consumer<List<RequestOutcome<P>>> receiver) {
+                pendingCalls = new PendingCalls<>(dispatch.getAttemptId(), callCount, calls, payloads, receiver);
+                callCount += calls.size();
+                if (stopped) {
+                    failCalls();
+                } else {
+                    pendingCalls.sendCalls(Session.this::sendMessage);
+                }
+            }
+
+            private void failCalls() {
+                if (pendingCalls != null) {
+                    scheduler.schedule(0, pendingCalls::failRemaining);
+                }
+            }
+
+            @Override
             void refuse(Refused.Cause cause, long freeInNanos) {
                 attempts.remove(dispatch.getAttemptId());
+                failCalls();
                 if (batch == null) {
                     payloads.release(input);
                 }
@@ -375,12 +431,14 @@ public final class DispatchEndpoint<P> {
                                 .setStatus(outcome.status())
                                 .setErrorMessage(outcome.errorMessage())
                                 .setOutputsTooLarge(outcome.outputsTooLarge())
+                                .setDependencyFailed(outcome.dependencyFailed())
                                 .setCpuWaitNanos(time.cpuWaitNanos()),
                         outcome.output());
             }
 
             @Override
             void failWithProcess(String errorMessage) {
+                failCalls();
                 sendCompleted(
                         Completed.newBuilder()
                                 .setStatus(Completed.Status.MODEL_FAILED)

@@ -1,7 +1,9 @@
 package com.dinvale.modelpool.core.slots;
 
+import com.dinvale.modelpool.api.proto.Dispatch;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Runs one replica's requests. The unit of execution is a batch of requests on a set of slots: it starts, is suspended,
@@ -11,12 +13,12 @@ import java.util.List;
 public interface ReplicaExecutor<P> {
     /**
      * Takes ownership of {@code inputs}, which are at most {@link #getMaxBatchSize}. A slot runs one batch at a time, and
-     * a replica has at most as many unfinished batches, suspended ones included, as the worker has slots.
+     * a replica has at most as many unfinished batches as the worker has slots, besides those that have called models.
      */
     Execution execute(BitSet slotIndexes, List<P> inputs, Completion<P> completion);
 
     /**
-     * Returns false while other replicas' batches hold all threads of a shared process. When that ends other than by a
+     * Returns false while its process can hold no further batch, such as when other replicas' batches have all threads. When that ends other than by a
      * completion, the scheduler's {@code applyChanges} must follow.
      */
     default boolean canStartBatch() {
@@ -84,5 +86,22 @@ public interface ReplicaExecutor<P> {
         default void split(List<RequestOutcome<P>> finished, int keptIndex) {
             throw new UnsupportedOperationException("this batch cannot be split");
         }
+
+        /** Returns the dispatch of the batch's request {@code index}. */
+        default Dispatch getDispatch(int index) {
+            return Dispatch.getDefaultInstance();
+        }
+
+        /**
+         * The batch, which has one request, gives up its slots without a {@link Execution#suspend}. Once {@code receiver}
+         * has the outcome of each call, which a cancellation brings about at once, the batch is resumed. Takes ownership of
+         * the inputs, and {@code receiver} of the outputs.
+         */
+        default void callModels(List<ModelCall<P>> calls, Consumer<List<RequestOutcome<P>>> receiver) {
+            throw new UnsupportedOperationException("this batch cannot call a model");
+        }
     }
+
+    /** A request's call to another model. {@code version} is empty for any. */
+    record ModelCall<P>(String model, String version, P inputs) {}
 }

@@ -136,7 +136,7 @@ public final class SlotReplica<P> {
     @Nullable
     Batch<P> findSuspendedBatch() {
         for (int index = 0; index < batches.size(); index++) {
-            if (!batches.get(index).isRunning()) {
+            if (batches.get(index).isSuspended()) {
                 return batches.get(index);
             }
         }
@@ -169,7 +169,7 @@ public final class SlotReplica<P> {
         int waitingCount = queue.size();
         for (int index = 0; index < batches.size(); index++) {
             Batch<P> batch = batches.get(index);
-            waitingCount += batch.isRunning() ? 0 : batch.attempts.size();
+            waitingCount += batch.isSuspended() ? batch.attempts.size() : 0;
         }
         return waitingCount;
     }
@@ -179,7 +179,7 @@ public final class SlotReplica<P> {
         long totalNanos = 0;
         for (int index = 0; index < batches.size(); index++) {
             Batch<P> batch = batches.get(index);
-            totalNanos += batch.isRunning() ? 0 : estimateRemainingNanos(batch, nowNanos);
+            totalNanos += batch.isSuspended() ? estimateRemainingNanos(batch, nowNanos) : 0;
         }
         return totalNanos * executor.getSlotsPerBatch();
     }

@@ -40,7 +40,19 @@ public final class SlotScheduler<P> {
     /** Runs only while replicas compete, because their ranks change with time. */
     private final CoalescingTimer quantumTimer;
 
-    private final Batch.Listener<P> completionListener = this::finishBatch;
+    private final Batch.Listener<P> completionListener = new Batch.Listener<>() {
+        @Override
+        public void onCompleted(Batch<P> batch, List<RequestOutcome<P>> outcomes, ExecutionTime time) {
+            finishBatch(batch, outcomes, time);
+        }
+
+        @Override
+        public void onWaitChanged(Batch<P> batch) {
+            chargeSlotTime();
+            table.vacateSlotsOf(batch);
+            assignSlots();
+        }
+    };
 
     private long chargedUntilNanos;
     private long queueBytes;
@@ -470,7 +482,7 @@ public final class SlotScheduler<P> {
 
     private void startBatch(SlotReplica<P> replica, List<Attempt<P>> attempts, BitSet slotIndexes) {
         preemptOccupants(slotIndexes);
-        Batch<P> batch = new Batch<>(replica, attempts, slotIndexes, scheduler.getNanos(), completionListener);
+        Batch<P> batch = new Batch<>(replica, attempts, slotIndexes, scheduler, completionListener);
         table.occupySlots(batch, slotIndexes);
         replica.batches.add(batch);
         batchCount++;

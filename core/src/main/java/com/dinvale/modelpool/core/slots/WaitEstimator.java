@@ -77,7 +77,8 @@ final class WaitEstimator<P> {
     int countBacklog(SlotReplica<P> replica) {
         int backlog = replica.queue.size();
         for (int index = 0; index < replica.batches.size(); index++) {
-            backlog += replica.batches.get(index).attempts.size();
+            Batch<P> batch = replica.batches.get(index);
+            backlog += batch.awaitsCalls() ? 0 : batch.attempts.size();
         }
         double foreignSlots = 0;
         List<Slot<P>> slots = table.getSlots();

@@ -1,12 +1,19 @@
 package com.dinvale.modelpool.worker.process;
 
 import com.dinvale.modelpool.artifact.VerifiedImage;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The verified file from which one model process loads. */
 public interface ArtifactImage {
     /** Called once, when the replica's memory is reserved. The future completes on the worker's loop. */
     CompletableFuture<VerifiedImage> loadImage();
+
+    /** Returns the directory of the model's environment, if it has one, once the image is loaded. */
+    default @Nullable Path getEnvironmentDirectory() {
+        return null;
+    }
 
     /** Returns the size that the policy gives, or 0. */
     default long getSizeBytes() {

@@ -26,6 +26,29 @@ final class BatchRule {
     /** Rises at once to the mean cost of a batch's requests, and falls slowly. */
     private long requestCostNanos = MAX_SEQUENCE_NANOS;
 
+    /** How many batches the process can hold. Only one that runs Python has a limit of its own. */
+    private int maxBatchCount = Integer.MAX_VALUE;
+
+    private boolean callsModels;
+
+    void setMaxBatchCount(int count) {
+        maxBatchCount = count;
+    }
+
+    int getMaxBatchCount() {
+        return maxBatchCount;
+    }
+
+    /** Returns whether the process needs the tenant and the deadlines of a batch. */
+    boolean needsContext() {
+        return maxBatchCount < Integer.MAX_VALUE;
+    }
+
+    /** A request that waits for another model must be alone, so the model's later requests are too. */
+    void recordModelCall() {
+        callsModels = true;
+    }
+
     void setMaxRowCount(int count) {
         maxRowCount = count;
     }
@@ -40,6 +63,9 @@ final class BatchRule {
     }
 
     int getMaxBatchSize() {
+        if (callsModels) {
+            return 1;
+        }
         return joinsRequests()
                 ? maxRowCount
                 : Math.clamp(MAX_SEQUENCE_NANOS / requestCostNanos, 1, MAX_SEQUENCE_LENGTH);

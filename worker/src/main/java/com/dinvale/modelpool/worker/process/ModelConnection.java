@@ -94,14 +94,23 @@ final class ModelConnection implements EpollIoHandle {
 
     /** Takes ownership of {@code body}. A failed write is reported by a later event, never during this call. */
     void writeFrame(byte kind, ByteBuf body) {
-        owner.writeBuffer.clear().putInt(body.readableBytes()).put(kind);
+        writeFrame(kind, new byte[0], body);
+    }
+
+    /** Takes ownership of {@code body}, which follows {@code header} in the frame. */
+    void writeFrame(byte kind, byte[] header, ByteBuf body) {
+        owner.writeBuffer
+                .clear()
+                .putInt(header.length + body.readableBytes())
+                .put(kind)
+                .put(header);
         appendBytes(body);
         body.release();
         sendBytes();
     }
 
-    /** Sends a batch, without taking ownership of {@code inputs}. */
-    void writeBatch(int modelId, int slotCount, boolean joins, List<RequestInput> inputs) {
+    /** Sends a batch, without taking ownership of {@code inputs} or of {@code trailer}, which follows them. */
+    void writeBatch(int modelId, int slotCount, boolean joins, List<RequestInput> inputs, ByteBuf trailer) {
         ByteBuffer frame = owner.writeBuffer
                 .clear()
                 .putInt(0)
@@ -110,7 +119,7 @@ final class ModelConnection implements EpollIoHandle {
                 .putInt(slotCount)
                 .putInt(joins ? 1 : 0)
                 .putInt(inputs.size());
-        int inputBytes = 0;
+        int inputBytes = trailer.readableBytes();
         for (int index = 0; index < inputs.size(); index++) {
             int byteCount = inputs.get(index).getContents().readableBytes();
             frame.putInt(byteCount);
@@ -119,6 +128,9 @@ final class ModelConnection implements EpollIoHandle {
         frame.putInt(0, frame.position() - ModelProtocol.PREFIX_BYTES + inputBytes);
         for (int index = 0; index < inputs.size(); index++) {
             appendBytes(inputs.get(index).getContents());
+        }
+        if (trailer.isReadable()) {
+            appendBytes(trailer);
         }
         sendBytes();
     }

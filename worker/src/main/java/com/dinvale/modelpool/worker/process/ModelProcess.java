@@ -233,9 +233,9 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
                 .writeLong(memory.getLoadLimitBytes())
                 .writeLong(memory.getLockableBytes())
                 .writeInt(threadCount);
-        connection.writeFrame(
-                ModelProtocol.LOAD,
-                request.writeBytes(file.toAbsolutePath().toString().getBytes(UTF_8)));
+        Path environment = image.getEnvironmentDirectory();
+        String paths = file.toAbsolutePath() + (environment == null ? "" : "\0" + environment);
+        connection.writeFrame(ModelProtocol.LOAD, request.writeBytes(paths.getBytes(UTF_8)));
         events.onLoading();
     }
 
@@ -274,6 +274,7 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
         long warmUpNanos = body.readLong();
         long archiveBytes = body.readLong();
         minMemoryBytes = Math.ceilDiv(archiveBytes, UnpackedArchive.MAX_SIZE_FACTOR);
+        int maxBatchCount = body.readInt();
         ByteBufInputStream input = new ByteBufInputStream(body);
         ModelProtocol.Suspension suspension = ModelProtocol.Suspension.valueOf(input.readUTF());
         Signature signature = Signature.readFrom(input);
@@ -297,6 +298,7 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
         context.loop().execute(context.reservations()::grantWaitingLoads);
         runner = new RequestRunner(context, connection, threads, child.createThrottle(helperThreadIds), progressClock);
         served = new ServedModel(ModelProtocol.SOLE_MODEL_ID, suspension, memoryBytes, signature.acceptsAnyRowCount());
+        served.batchRule.setMaxBatchCount(maxBatchCount);
         served.applyPolicy(model);
         child.setPriority(model.getPriority(), CpuRank.selectServingRank(model.getPriority()));
         context.affinityUpdater().run();
@@ -318,6 +320,11 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
     @Override
     public Execution execute(BitSet slotIndexes, List<ByteBuf> inputs, Completion<ByteBuf> completion) {
         return getRunner().execute(getServed(), slotIndexes, inputs, completion);
+    }
+
+    @Override
+    public boolean canStartBatch() {
+        return runner == null || runner.canStartBatch(getServed());
     }
 
     @Override

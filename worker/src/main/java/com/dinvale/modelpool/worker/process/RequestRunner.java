@@ -107,6 +107,11 @@ final class RequestRunner {
         return request;
     }
 
+    /** Returns whether a process with one model can hold another batch. */
+    boolean canStartBatch(ServedModel model) {
+        return hasIdleThread() && requests.size() - countDetached() < model.batchRule.getMaxBatchCount();
+    }
+
     boolean hasIdleThread() {
         return requests.size() < threads.size();
     }
@@ -173,6 +178,10 @@ final class RequestRunner {
         Request request = findRequest(connection);
         if (kind == ModelProtocol.SPLIT) {
             request.retainInput(body.readInt());
+            return;
+        }
+        if (kind == ModelProtocol.CHILD_CALL || kind == ModelProtocol.CHILD_WAIT) {
+            request.onCallFrame(kind, body);
             return;
         }
         request.lacksMemory |= kind == ModelProtocol.OUT_OF_MEMORY || kind == ModelProtocol.BATCH_TOO_LARGE;
@@ -244,7 +253,10 @@ final class RequestRunner {
                         Completed.Status.INVALID_INPUT,
                         body.toString(UTF_8),
                         null,
-                        kind == ModelProtocol.OUTPUTS_TOO_LARGE);
+                        kind == ModelProtocol.OUTPUTS_TOO_LARGE,
+                        false);
+            case ModelProtocol.DEPENDENCY_FAILED ->
+                new RequestOutcome<>(Completed.Status.MODEL_FAILED, body.toString(UTF_8), null, false, true);
             case ModelProtocol.OUT_OF_MEMORY ->
                 RequestOutcome.ofError(Completed.Status.MODEL_FAILED, model.describeExcess());
             default -> RequestOutcome.ofError(Completed.Status.MODEL_FAILED, body.toString(UTF_8));
@@ -320,7 +332,30 @@ final class RequestRunner {
     /** The process has started a thread that this runner asked for, and that is in its list of threads. */
     void onThreadAdded() {
         requestedThreadCount--;
+        startPendingCalls();
         detachOverdueRequests();
+    }
+
+    /** A request gives up its slots for its calls once another thread can serve them, unless the process is full. */
+    private void startPendingCalls() {
+        List<Request> pending =
+                requests.stream().filter(request -> request.callsComplete).toList();
+        if (pending.isEmpty()) {
+            return;
+        }
+        long waitingCount = requests.stream()
+                .filter(request -> request.thread.state == State.WAITING)
+                .count();
+        long threadCount = countDetached()
+                + Math.min(
+                        pending.getFirst().model.batchRule.getMaxBatchCount(),
+                        context.command().getSlotCount() + waitingCount + pending.size());
+        while (threads.size() + requestedThreadCount < threadCount) {
+            requestThread();
+        }
+        if (threads.size() >= threadCount) {
+            pending.forEach(Request::startCalls);
+        }
     }
 
     /**
@@ -329,7 +364,7 @@ final class RequestRunner {
      */
     private void detachOverdueRequests() {
         Queue<Request> overdue = new ArrayDeque<>(requests.stream()
-                .filter(request -> request.isOverdue() && request.isAttached())
+                .filter(request -> request.isOverdue() && request.isAttached() && request.thread.state != State.WAITING)
                 .limit(Math.max(0, LIMITS.maxDetachedCount() - countDetached()))
                 .toList());
         long spareCount = threads.size() - countDetached() - context.command().getSlotCount();
@@ -347,7 +382,11 @@ final class RequestRunner {
     }
 
     private long countDetached() {
-        return requests.stream().filter(request -> !request.isAttached()).count();
+        int count = 0;
+        for (int index = 0; index < requests.size(); index++) {
+            count += requests.get(index).isAttached() ? 0 : 1;
+        }
+        return count;
     }
 
     /** Runs once per tick of the watchdog, unless the process is suspended. Returns why it is hung, if it is. */
@@ -375,6 +414,9 @@ final class RequestRunner {
         for (Request request : requests) {
             request.releaseInputs();
             request.outcomes.discardReplies();
+            if (request.calls != null) {
+                request.calls.close();
+            }
         }
         requests.clear();
         threads.clear();
@@ -417,6 +459,16 @@ final class RequestRunner {
 
         boolean lacksMemory;
 
+        /** From the first frame of its calls until their results are sent. */
+        @Nullable
+        ModelCalls calls;
+
+        /** Whether all of {@link #calls} have arrived, and are not started yet. */
+        boolean callsComplete;
+
+        /** Whether the process was told of a suspension, and not of its end. */
+        private boolean suspensionSent;
+
         /** Null unless this request has run out of memory, and waits for these cancelled ones to end. */
         @Nullable
         List<Request> awaitedRequests;
@@ -451,7 +503,42 @@ final class RequestRunner {
                 overlapsCancelled |= requests.get(index).cancelled;
             }
             thread.requestNumber++;
-            thread.connection.writeBatch(model.id, thread.slotIndexes.cardinality(), joins, inputs);
+            thread.connection.writeBatch(
+                    model.id,
+                    thread.slotIndexes.cardinality(),
+                    joins,
+                    inputs,
+                    model.batchRule.needsContext()
+                            ? ModelCalls.encodeContext(completion, inputs.size())
+                            : Unpooled.EMPTY_BUFFER);
+        }
+
+        void onCallFrame(byte kind, ByteBuf body) {
+            calls = Objects.requireNonNullElseGet(calls, ModelCalls::new);
+            if (kind == ModelProtocol.CHILD_CALL) {
+                calls.addCall(body);
+            } else if (!isAttached()) {
+                sendCallResults();
+            } else {
+                model.batchRule.recordModelCall();
+                model.batchRule.setMaxBatchCount(body.readInt());
+                callsComplete = true;
+                startPendingCalls();
+            }
+        }
+
+        void startCalls() {
+            callsComplete = false;
+            recordRunning(false);
+            thread.state = State.WAITING;
+            applyStates();
+            Objects.requireNonNull(calls).startCalls(completion);
+        }
+
+        private void sendCallResults() {
+            Objects.requireNonNull(calls).sendResults(thread.connection);
+            calls = null;
+            callsComplete = false;
         }
 
         void scheduleSplit() {
@@ -561,16 +648,22 @@ final class RequestRunner {
             recordRunning(false);
             thread.state = State.SUSPENDED;
             applyStates();
-            if (model.suspension != Suspension.SIGNAL || model.isShared()) {
+            suspensionSent = model.suspension != Suspension.SIGNAL || model.isShared();
+            if (suspensionSent) {
                 sendControlFrame(ModelProtocol.SUSPEND);
             }
         }
 
         @Override
         public void resume(BitSet slotIndexes) {
+            boolean waited = thread.state == State.WAITING;
             setRunning(slotIndexes);
-            if (model.suspension != Suspension.SIGNAL || model.isShared()) {
+            if (suspensionSent) {
+                suspensionSent = false;
                 sendControlFrame(ModelProtocol.RESUME);
+            }
+            if (waited) {
+                sendCallResults();
             }
         }
 
@@ -601,7 +694,7 @@ final class RequestRunner {
             if (!requests.contains(this) || isOverdue()) {
                 return;
             }
-            if (thread.state == State.SUSPENDED) {
+            if (thread.state == State.SUSPENDED || thread.state == State.WAITING) {
                 context.loop().schedule(getCancelTimeoutNanos(), this::checkCancelled);
             } else {
                 startTimeout(Math.max(LIMITS.overdueTimeoutNanos(), 2 * model.longestResultNanos));
@@ -610,6 +703,9 @@ final class RequestRunner {
         }
 
         void demote() {
+            if (callsComplete) {
+                sendCallResults();
+            }
             thread.state = State.DETACHED;
             startTimeout(ThreadLocalRandom.current()
                     .nextLong(LIMITS.detachedTimeoutNanos(), 2 * LIMITS.detachedTimeoutNanos()));

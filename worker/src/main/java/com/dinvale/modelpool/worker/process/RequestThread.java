@@ -11,6 +11,8 @@ final class RequestThread {
         IDLE,
         RUNNING,
         SUSPENDED,
+        /** Its request waits for other models, and holds no slot. */
+        WAITING,
         /** It runs only on idle slots, at the lowest priority, and exits when its request ends. */
         DETACHED
     }

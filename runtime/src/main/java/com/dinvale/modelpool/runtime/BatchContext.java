@@ -1,0 +1,137 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.OperationFailedException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Whom the running request of one thread serves, and its calls to other models. Confined to that thread. */
+final class BatchContext {
+    /** In place of a request's index, while several run as one. */
+    static final int JOINED_INDEX = -1;
+
+    private static final long WARM_UP_TIMEOUT_NANOS = 60_000_000_000L;
+    private static final int MAX_NAME_LENGTH = 256;
+    private static final int RELAY_BYTES = 128 << 10;
+
+    /** {@code inputs} is in native memory, and has the tensors of a tensor batch. */
+    @SuppressWarnings("ArrayRecordComponent") // It is neither compared nor hashed.
+    record Call(String model, String version, ByteBuffer inputs, byte[] parameterRecords) {}
+
+    /** Receives the result of each call in parts. */
+    interface ResultSink {
+        /** {@code failure} is empty if {@code byteCount} bytes of a tensor batch follow. */
+        void beginResult(String failure, int byteCount);
+
+        void writeBytes(long address, int byteCount);
+    }
+
+    private final RequestControl control;
+    private @Nullable ModelChannel channel;
+    private ByteBuffer trailer = ByteBuffer.allocate(0);
+    private @Nullable String tenant;
+    private int requestCount;
+    private int runningIndex;
+
+    BatchContext(RequestControl control) {
+        this.control = control;
+    }
+
+    /** {@code nextTrailer} is what follows the inputs in the batch's {@link ModelProtocol#REQUEST}. */
+    void beginBatch(ModelChannel nextChannel, ByteBuffer nextTrailer, int nextRequestCount) {
+        channel = nextChannel;
+        trailer = nextTrailer;
+        requestCount = nextRequestCount;
+        tenant = null;
+    }
+
+    void setRunningIndex(int index) {
+        runningIndex = index;
+    }
+
+    boolean isJoined() {
+        return runningIndex == JOINED_INDEX;
+    }
+
+    String getTenant() {
+        if (tenant == null) {
+            int offset = Math.min(trailer.limit(), requestCount * Long.BYTES);
+            tenant = UTF_8.decode(trailer.slice(offset, trailer.limit() - offset))
+                    .toString();
+        }
+        return tenant;
+    }
+
+    /** Returns when the running request is stopped; for joined ones, the last, because the batch goes on until then. */
+    long getStopNanos() {
+        if (!trailer.hasRemaining()) {
+            return System.nanoTime() + WARM_UP_TIMEOUT_NANOS;
+        }
+        long stopNanos = trailer.getLong(Math.max(0, runningIndex) * Long.BYTES);
+        for (int index = 1; isJoined() && index < requestCount; index++) {
+            stopNanos += Math.max(0, trailer.getLong(index * Long.BYTES) - stopNanos);
+        }
+        return stopNanos;
+    }
+
+    /**
+     * Gives up the batch's other requests and its slots, and returns when it has slots again. {@link #relayResults} must follow.
+     *
+     * @param maxBatchCount how many batches the model can hold at once, waiting ones included
+     */
+    void waitForCalls(List<Call> calls, int maxBatchCount) throws IOException {
+        if (calls.stream().anyMatch(call -> call.model.length() + call.version.length() > MAX_NAME_LENGTH)) {
+            throw new OperationFailedException(
+                    "the model and version of a call have more than " + MAX_NAME_LENGTH + " characters");
+        }
+        if (requestCount > 1) {
+            control.splitRunningBatch();
+        }
+        for (Call call : calls) {
+            byte[] names = (call.model + '\0' + call.version).getBytes(UTF_8);
+            byte[] header = ByteBuffer.allocate(Integer.BYTES + names.length)
+                    .putInt(names.length)
+                    .put(names)
+                    .array();
+            getChannel().sendFrame(ModelProtocol.CHILD_CALL, header, call.inputs, call.parameterRecords);
+        }
+        control.setWaiting(true);
+        getChannel()
+                .sendFrame(
+                        ModelProtocol.CHILD_WAIT,
+                        ByteBuffer.allocate(Integer.BYTES).putInt(maxBatchCount).array());
+        getChannel().getSocket().waitForInput(-1);
+        control.setWaiting(false);
+    }
+
+    private ModelChannel getChannel() {
+        if (channel == null) {
+            throw new IllegalStateException("a warm-up request has no connection");
+        }
+        return channel;
+    }
+
+    /** Uses a buffer of its own, because the channel's still holds the request's inputs. */
+    void relayResults(int callCount, ResultSink sink) throws IOException {
+        UnixSocket socket = getChannel().getSocket();
+        try (NativeBlock buffer = new NativeBlock(RELAY_BYTES)) {
+            for (int index = 0; index < callCount; index++) {
+                int headerBytes = ModelProtocol.PREFIX_BYTES + Integer.BYTES;
+                socket.receiveAtLeast(buffer.address, headerBytes, headerBytes);
+                int failureBytes = buffer.bytes.getInt(ModelProtocol.PREFIX_BYTES);
+                int remainingBytes = buffer.bytes.getInt(0) - Integer.BYTES - failureBytes;
+                socket.receiveAtLeast(buffer.address, failureBytes, failureBytes);
+                sink.beginResult(
+                        UTF_8.decode(buffer.bytes.slice(0, failureBytes)).toString(), remainingBytes);
+                while (remainingBytes > 0) {
+                    int byteCount = socket.receiveAtLeast(buffer.address, 1, Math.min(remainingBytes, RELAY_BYTES));
+                    sink.writeBytes(buffer.address, byteCount);
+                    remainingBytes -= byteCount;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The connection to one process of the Python adapter, which runs one request at a time. One thread uses it at a time.
+ *
+ * <p>A frame is little-endian: the 4-byte kind, the 4-byte size of its text, the 8-byte size of its payload, the 8-byte
+ * deadline of a request on the monotonic clock, the UTF-8 text, and the payload, which has tensors as in a {@link TensorBatch}.
+ */
+final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable {
+    /** From the adapter, first: JSON with the model's metadata, {@code pid}, {@code forked} and {@code checked}. */
+    static final int READY = 0;
+
+    /** To the adapter: JSON with {@code tenant}, {@code outputs} and {@code parameters}, and the inputs. */
+    static final int REQUEST = 1;
+
+    /** The outputs of a request or of a call. From the adapter, any text is the JSON of the response's parameters. */
+    static final int RESULT = 2;
+
+    /** The text of these three is the message. */
+    static final int INVALID_INPUT = 3;
+
+    static final int FAILED = 4;
+    static final int DEPENDENCY_FAILED = 6;
+    static final int OUT_OF_MEMORY = 5;
+
+    /**
+     * From the adapter: a JSON array with the {@code model}, {@code version}, {@code parameters} and {@code byte_count} of
+     * each call, and their inputs. Each gets a {@link #RESULT}, a {@link #FAILED} or a {@link #JOINED}.
+     */
+    static final int CALLS = 7;
+
+    /** To the adapter: the request consists of several, and so cannot make a call. */
+    static final int JOINED = 8;
+
+    private static final int HEADER_BYTES = 24;
+    private static final int BUFFER_BYTES = 128 << 10;
+
+    /** Text is decoded on the small heap. */
+    private static final int MAX_TEXT_BYTES = 1 << 20;
+
+    /** A new interpreter also repeats what libraries do at their first use, which the time of its start does not show. */
+    private static final long MIN_REPLACEMENT_NANOS = 20_000_000;
+
+    /** Its payload is valid until the next call of the interpreter. */
+    record Frame(int kind, String text, ByteBuffer payload) {}
+
+    private final UnixSocket socket;
+    private final NativeBlock buffer = new NativeBlock(BUFFER_BYTES);
+    private final List<NativeBlock> largeFrames = new ArrayList<>(0);
+    private int pid;
+    private long replacementNanos;
+
+    /** Identifies the running request; 0 for none. This and the next are guarded by the lock of this object. */
+    private long runningNumber;
+
+    private boolean killed;
+    private long requestCount;
+
+    /** Takes ownership of {@code socket}. */
+    PythonInterpreter(UnixSocket socket) {
+        this.socket = socket;
+        buffer.bytes.order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Returns the JSON of {@link #READY}, once the interpreter has its model. */
+    JsonObject waitUntilReady() throws IOException {
+        long startNanos = System.nanoTime();
+        Frame frame = readFrame();
+        if (frame.kind != READY) {
+            throw new OperationFailedException(frame.text);
+        }
+        JsonObject metadata = JsonParser.parseString(frame.text).getAsJsonObject();
+        pid = metadata.get("pid").getAsInt();
+        replacementNanos = metadata.get("forked").getAsBoolean()
+                ? MIN_REPLACEMENT_NANOS
+                : Math.max(MIN_REPLACEMENT_NANOS, System.nanoTime() - startNanos);
+        return metadata;
+    }
+
+    synchronized void beginRequest() {
+        runningNumber = ++requestCount;
+    }
+
+    /** Returns whether the interpreter can run another request. */
+    synchronized boolean endRequest() {
+        runningNumber = 0;
+        freeLargeFrames();
+        return !killed;
+    }
+
+    /**
+     * Kills the process unless the request ends within the time that a replacement would take. An exception in its place
+     * could leave the model's state half changed, and would not stop native code. Any thread may call this.
+     */
+    synchronized void cancelRequest() {
+        long number = runningNumber;
+        CompletableFuture.delayedExecutor(replacementNanos, TimeUnit.NANOSECONDS, Runnable::run)
+                .execute(() -> killIfRunning(number));
+    }
+
+    private synchronized void killIfRunning(long number) {
+        if (number == runningNumber && number != 0) {
+            killProcess();
+        }
+    }
+
+    synchronized void killProcess() {
+        if (!killed) {
+            killed = true;
+            Linux.sendSignal(pid, Linux.SIGKILL);
+            // A child of the interpreter may hold the other end.
+            socket.shutdownBoth();
+        }
+    }
+
+    void sendRequest(byte[] text, List<Tensor> inputs, long deadlineNanos) throws IOException {
+        int payloadBytes = TensorBatch.getEncodedSize(inputs);
+        int frameBytes = HEADER_BYTES + text.length + payloadBytes;
+        NativeBlock frame = frameBytes <= BUFFER_BYTES ? buffer : allocateLargeFrame(frameBytes);
+        TensorBatch.encodeTensors(inputs, writeHeader(frame, REQUEST, text, payloadBytes, deadlineNanos));
+        socket.sendBytes(frame.address, frameBytes);
+        freeLargeFrames();
+    }
+
+    void refuseCall(int kind, String message) {
+        sendHeader(kind, message, 0);
+    }
+
+    @Override
+    public void beginResult(String failure, int byteCount) {
+        sendHeader(failure.isEmpty() ? RESULT : FAILED, failure, byteCount);
+    }
+
+    private void sendHeader(int kind, String text, int payloadBytes) {
+        freeLargeFrames();
+        writeBytes(
+                buffer.address,
+                writeHeader(buffer, kind, text.getBytes(UTF_8), payloadBytes, 0).position());
+    }
+
+    @Override
+    public void writeBytes(long address, int byteCount) {
+        try {
+            socket.sendBytes(address, byteCount);
+        } catch (IOException expected) {
+            // The process is gone, which the next read reports.
+        }
+    }
+
+    private static ByteBuffer writeHeader(
+            NativeBlock frame, int kind, byte[] text, int payloadBytes, long deadlineNanos) {
+        return frame.bytes
+                .clear()
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(kind)
+                .putInt(text.length)
+                .putLong(payloadBytes)
+                .putLong(deadlineNanos)
+                .put(text);
+    }
+
+    /** The adapter sends one frame, and then waits. After an exception, the process must be killed. */
+    Frame readFrame() throws IOException {
+        socket.waitForInput(-1);
+        int receivedBytes = socket.receiveAtLeast(buffer.address, HEADER_BYTES, BUFFER_BYTES);
+        ByteBuffer header = buffer.bytes.clear();
+        int textBytes = header.getInt(Integer.BYTES);
+        long payloadBytes = header.getLong(2 * Integer.BYTES);
+        if (payloadBytes < 0 || payloadBytes > ModelProtocol.MAX_BODY_BYTES) {
+            throw new OutputsTooLargeException("the tensors that the model makes of these inputs have " + payloadBytes
+                    + " bytes; the limit is " + ModelProtocol.MAX_BODY_BYTES);
+        }
+        int frameBytes = HEADER_BYTES + textBytes + (int) payloadBytes;
+        if (textBytes < 0 || textBytes > MAX_TEXT_BYTES || receivedBytes > frameBytes) {
+            throw new OperationFailedException("the model's parameters exceed " + MAX_TEXT_BYTES + " bytes");
+        }
+        NativeBlock frame = buffer;
+        if (frameBytes > BUFFER_BYTES) {
+            frame = allocateLargeFrame(frameBytes);
+            frame.bytes.put(0, header, 0, receivedBytes);
+        }
+        socket.receiveAtLeast(frame.address + receivedBytes, frameBytes - receivedBytes, frameBytes - receivedBytes);
+        return new Frame(
+                header.getInt(0),
+                textBytes == 0
+                        ? ""
+                        : UTF_8.decode(frame.bytes.slice(HEADER_BYTES, textBytes))
+                                .toString(),
+                frame.bytes.slice(HEADER_BYTES + textBytes, (int) payloadBytes));
+    }
+
+    private NativeBlock allocateLargeFrame(int byteCount) {
+        largeFrames.add(new NativeBlock(byteCount));
+        return largeFrames.getLast();
+    }
+
+    private void freeLargeFrames() {
+        while (!largeFrames.isEmpty()) {
+            largeFrames.removeLast().close();
+        }
+    }
+
+    /** An idle interpreter exits when its connection closes. */
+    @Override
+    public void close() {
+        freeLargeFrames();
+        buffer.close();
+        socket.close();
+    }
+}

@@ -1,0 +1,187 @@
+package com.dinvale.modelpool.runtime;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.tensor.ParameterRecords;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A model that the Python adapter runs, as a {@link Program} with one process for each request (journal/python-runtime.md). */
+final class PythonModel implements Model {
+    private static final Duration EXIT_TIMEOUT = Duration.ofMillis(20);
+
+    /** The text of a request that has neither parameters nor names of outputs. */
+    @SuppressWarnings("ArrayRecordComponent") // It is neither compared nor hashed.
+    private record PlainText(String tenant, byte[] text) {}
+
+    private final Program program;
+    private final PythonInterpreters interpreters;
+    private final Signature signature;
+    private final boolean checked;
+    private volatile @Nullable PlainText lastPlainText;
+    private volatile boolean serving;
+
+    PythonModel(@Nullable UnpackedArchive archive, LoadRequest request) throws IOException {
+        program = PythonCommand.startProgram(archive, request);
+        interpreters = new PythonInterpreters(program, ProgramCommand.getSocket(request), request.slotCount());
+        signature = InferenceMessages.parseSignature(interpreters.getMetadata());
+        checked = interpreters.getMetadata().get("checked").getAsBoolean();
+        program.bindNewThreads();
+    }
+
+    @Override
+    public Signature getSignature() {
+        return signature;
+    }
+
+    @Override
+    public boolean checksOwnInputs() {
+        return !checked;
+    }
+
+    @Override
+    public int getMaxBatchCount() {
+        return interpreters.getMaxCount();
+    }
+
+    @Override
+    public void finishLoad() {
+        serving = true;
+        program.beginServing();
+    }
+
+    @Override
+    public ModelProtocol.Suspension getSuspension() {
+        return ModelProtocol.Suspension.DELEGATED;
+    }
+
+    @Override
+    public List<Tensor> createWarmUpInputs() {
+        return signature.createZeroInputs();
+    }
+
+    @Override
+    public void beginBatch(RequestControl control) {
+        program.beginBatch(control);
+    }
+
+    @Override
+    public void endBatch(RequestControl control) {
+        program.endBatch(control);
+    }
+
+    @Override
+    public ProgramMeter.Shares getDelegatedShares() {
+        return program.getShares();
+    }
+
+    @Override
+    public void runInference(TensorBatch request, RequestControl control, OutputSink sink) {
+        if (!serving && request.tensors().isEmpty()) {
+            // The model declares no inputs, so it has no warm-up request.
+            sink.writeOutputs(List.of(), ParameterRecords.NONE);
+            return;
+        }
+        byte[] text = encodeText(control.getContext().getTenant(), request);
+        PythonInterpreter interpreter = interpreters.acquireInterpreter(control);
+        try {
+            writeOutcome(runRequest(interpreter, text, request, control), sink);
+        } finally {
+            interpreters.releaseInterpreter(interpreter);
+        }
+    }
+
+    private byte[] encodeText(String tenant, TensorBatch request) {
+        boolean plain =
+                request.outputNames().isEmpty() && !request.parameterRecords().hasRemaining();
+        PlainText last = lastPlainText;
+        if (plain && last != null && last.tenant.equals(tenant)) {
+            return last.text;
+        }
+        try {
+            byte[] text = PythonMessages.encodeRequest(tenant, request);
+            lastPlainText = plain ? new PlainText(tenant, text) : last;
+            return text;
+        } catch (IOException e) {
+            throw new IllegalStateException("writing to a string cannot fail", e);
+        }
+    }
+
+    /** Returns the request's last frame. An exception leaves the connection in an unknown state, and ends the interpreter. */
+    private PythonInterpreter.Frame runRequest(
+            PythonInterpreter interpreter, byte[] text, TensorBatch request, RequestControl control) {
+        long inputBytes = TensorBatch.getEncodedSize(request.tensors());
+        program.addInputs(inputBytes);
+        interpreter.beginRequest();
+        control.setCancelHandler(interpreter::cancelRequest);
+        try {
+            if (control.isCancelled()) {
+                return new PythonInterpreter.Frame(
+                        PythonInterpreter.FAILED, "the request was cancelled", request.parameterRecords());
+            }
+            interpreter.sendRequest(
+                    text, request.tensors(), control.getContext().getStopNanos());
+            PythonInterpreter.Frame frame = interpreter.readFrame();
+            for (; frame.kind() == PythonInterpreter.CALLS; frame = interpreter.readFrame()) {
+                runCalls(interpreter, PythonMessages.decodeCalls(frame), control);
+            }
+            return frame;
+        } catch (IOException e) {
+            interpreter.killProcess();
+            control.throwIfCancelled();
+            program.exitIfProgramEnds(EXIT_TIMEOUT);
+            throw new OperationFailedException(
+                    "the interpreter has crashed or exited; 'modelpool logs' has its output", e);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            interpreter.killProcess();
+            throw e;
+        } finally {
+            control.setCancelHandler(null);
+            program.removeInputs(inputBytes);
+        }
+    }
+
+    private void runCalls(PythonInterpreter interpreter, List<BatchContext.Call> calls, RequestControl control)
+            throws IOException {
+        BatchContext context = control.getContext();
+        if (!serving || context.isJoined()) {
+            for (int index = 0; index < calls.size(); index++) {
+                interpreter.refuseCall(
+                        serving ? PythonInterpreter.JOINED : PythonInterpreter.FAILED,
+                        "MODEL_LOADING: a warm-up request calls no model");
+            }
+            return;
+        }
+        int maxBatchCount = interpreters.getMaxCount();
+        endBatch(control);
+        try {
+            context.waitForCalls(calls, maxBatchCount);
+        } finally {
+            beginBatch(control);
+        }
+        context.relayResults(calls.size(), interpreter);
+    }
+
+    private static void writeOutcome(PythonInterpreter.Frame frame, OutputSink sink) {
+        switch (frame.kind()) {
+            case PythonInterpreter.RESULT ->
+                sink.writeOutputs(decodeOutputs(frame), PythonMessages.decodeParameters(frame.text()));
+            case PythonInterpreter.INVALID_INPUT -> throw new InvalidInputException(frame.text());
+            case PythonInterpreter.DEPENDENCY_FAILED -> throw new DependencyFailedException(frame.text());
+            case PythonInterpreter.OUT_OF_MEMORY -> throw new OutOfMemoryError();
+            default -> throw new OperationFailedException(frame.text());
+        }
+    }
+
+    private static List<Tensor> decodeOutputs(PythonInterpreter.Frame frame) {
+        try {
+            return TensorBatch.decodeTensors(frame.payload());
+        } catch (InvalidInputException e) {
+            throw new OperationFailedException("the model's outputs are invalid: " + e.getMessage(), e);
+        }
+    }
+}
