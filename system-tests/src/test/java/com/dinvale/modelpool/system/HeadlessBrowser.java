@@ -142,6 +142,9 @@ final class HeadlessBrowser implements AutoCloseable {
     @Override
     public void close() {
         List<ProcessHandle> descendants = process.descendants().toList();
+        // After SIGTERM, Chromium deletes its temporary directory.
+        process.destroy();
+        process.onExit().completeOnTimeout(process, 10, TimeUnit.SECONDS).join();
         process.destroyForcibly().onExit().join();
         descendants.forEach(ProcessHandle::destroyForcibly);
         // An orphan stays a zombie where no init process reaps it, and a zombie has no command.

@@ -137,7 +137,7 @@ class MetricsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"prometheus/alerts.yml", "grafana/modelpool.json", "kubernetes/autoscaler.yaml"})
+    @ValueSource(strings = {"prometheus/alerts.yml", "grafana/modelpool.json", "helm/values.yaml"})
     void queriesUseExportedMetrics(String path) throws IOException {
         assertThat(findMatches("\\b((modelpool|jvm|process)_\\w+)", readFile("deploy/" + path)))
                 .isNotEmpty()

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.gateway.telemetry;
 
-import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.RequestTrace;
@@ -14,6 +13,8 @@ import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.sdk.OpenTelemetrySdk;
 import io.opentelemetry.sdk.autoconfigure.AutoConfiguredOpenTelemetrySdk;
 import io.opentelemetry.sdk.autoconfigure.spi.ConfigurationException;
+import io.opentelemetry.sdk.trace.SdkTracerProvider;
+import io.opentelemetry.sdk.trace.samplers.Sampler;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Exports one OpenTelemetry server span per sampled call, as a child of the caller's span. Thread-safe. */
 public final class CallSpans implements Consumer<CallRecord>, AutoCloseable {
@@ -54,17 +56,32 @@ public final class CallSpans implements Consumer<CallRecord>, AutoCloseable {
 
     /** The {@code OTEL_*} variables override {@code settings}, which have the names of the SDK's properties. */
     public CallSpans(Map<String, String> settings) {
+        sdk = createSdk(settings);
+        tracer = sdk.getTracer("modelpool");
+    }
+
+    /** A platform may set the variables for all of its processes, so a value without support here only ends the export. */
+    private static OpenTelemetrySdk createSdk(Map<String, String> settings) {
         try {
-            sdk = AutoConfiguredOpenTelemetrySdk.builder()
+            return AutoConfiguredOpenTelemetrySdk.builder()
                     .addPropertiesSupplier(() -> DEFAULT_SETTINGS)
                     .addPropertiesSupplier(() -> settings)
+                    // accept reads the W3C headers itself.
+                    .addPropertiesCustomizer(_ -> Map.of("otel.propagators", "none"))
                     .disableShutdownHook()
                     .build()
                     .getOpenTelemetrySdk();
         } catch (ConfigurationException e) {
-            throw new InvalidInputException("an OTEL_ variable is invalid: " + e.getMessage(), e);
+            LoggerFactory.getLogger(CallSpans.class)
+                    .warn(
+                            "no spans are exported, because an OTEL_ variable is invalid or needs a protocol other than http/protobuf: {}",
+                            e.getMessage());
+            return OpenTelemetrySdk.builder()
+                    .setTracerProvider(SdkTracerProvider.builder()
+                            .setSampler(Sampler.alwaysOff())
+                            .build())
+                    .build();
         }
-        tracer = sdk.getTracer("modelpool");
     }
 
     /** The span is created at the reply, with the time of the arrival, so that a call holds none while it waits. */

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.gateway.telemetry;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Reason;
@@ -83,7 +84,8 @@ class TelemetryTest {
         });
         collector.start();
         String endpoint = "http://127.0.0.1:" + collector.getAddress().getPort();
-        try (CallSpans spans = new CallSpans(Map.of("otel.exporter.otlp.endpoint", endpoint))) {
+        try (CallSpans spans =
+                new CallSpans(Map.of("otel.exporter.otlp.endpoint", endpoint, "otel.propagators", "b3"))) {
             spans.accept(createCall("unsampled", null, 35, "00"));
             spans.accept(createCall("receipt", Reason.DEADLINE, 180, "01"));
             long startNanos = System.nanoTime();
@@ -100,5 +102,16 @@ class TelemetryTest {
                 .contains(new String(HexFormat.of().parseHex(TRACE_ID), ISO_8859_1))
                 .contains(new String(HexFormat.of().parseHex(SPAN_ID), ISO_8859_1))
                 .doesNotContain("unsampled");
+    }
+
+    @Test
+    void unsupportedSettingEndsOnlyTheExport() {
+        for (String name : List.of("otel.exporter.otlp.protocol", "otel.traces.exporter", "otel.traces.sampler")) {
+            assertThatNoException().as(name).isThrownBy(() -> {
+                try (CallSpans spans = new CallSpans(Map.of(name, "grpc"))) {
+                    spans.accept(createCall("unsampled", null, 35, "00"));
+                }
+            });
+        }
     }
 }

@@ -42,6 +42,8 @@ public final class ModelCommand {
             // The report of a crash takes 300 ms, in which gateways hedge its request to further replicas.
             "-XX:+SuppressFatalErrorMessage",
             "-XX:-AOTReplayTraining",
+            // As in conf/common.options.
+            "-XX:-AOTAdapterCaching",
             "-XX:CICompilerCount=2",
             "-XX:Tier4BackEdgeThreshold=100000000",
             // Class generation runs only while method handles are linked. Compiling it would leave 5 MiB in the C heap

@@ -1,4 +1,4 @@
-# An example, not part of kustomization.yaml: an application that reaches the pool through a proxy in its own pod.
+# For Kubernetes: an application that reaches the pool through a proxy in its own pod.
 # In the application's namespace: kubectl create configmap modelpool-authority --from-file ca/ca.crt
 apiVersion: apps/v1
 kind: Deployment
