@@ -1,6 +1,7 @@
 """The workloads of cost.py: their models, their requests, and the outputs that ONNX Runtime gives for them."""
 
 import base64
+import itertools
 import json
 import zipfile
 from collections.abc import Callable
@@ -32,11 +33,11 @@ def write_graph(file: Path, nodes: list[Any], weights: list[Any]) -> None:
     onnx.save(helper.make_model(graph, opset_imports=versions, ir_version=9), file)
 
 
-def write_perceptron(file: Path) -> None:
-    """Three hidden layers of 512 units, with random weights."""
-    random = np.random.default_rng(0)
+def write_perceptron(file: Path, widths: tuple[int, ...] = (512, 512, 512), seed: int = 0) -> None:
+    """Hidden layers of these widths, with random weights."""
+    random = np.random.default_rng(seed)
     nodes, weights = [], []
-    for index, shape in enumerate([(FEATURE_COUNT, 512), (512, 512), (512, 512), (512, 1)]):
+    for index, shape in enumerate(itertools.pairwise([FEATURE_COUNT, *widths, 1])):
         matrix = random.standard_normal(shape, np.float32) * np.float32(np.sqrt(2 / shape[0]))
         weights.append(numpy_helper.from_array(matrix, f"w{index}"))
         nodes.append(helper.make_node("MatMul", [f"a{index - 1}" if index else "x", f"w{index}"], [f"z{index}"]))
@@ -48,10 +49,10 @@ def write_perceptron(file: Path) -> None:
     write_graph(file, nodes, weights)
 
 
-def write_forest(file: Path) -> None:
-    """1,500 complete trees of depth 6, with random splits."""
-    random = np.random.default_rng(0)
-    trees, ids = (grid.ravel() for grid in np.mgrid[:1500, :127])
+def write_forest(file: Path, tree_count: int = 1500, seed: int = 0) -> None:
+    """Complete trees of depth 6, with random splits."""
+    random = np.random.default_rng(seed)
+    trees, ids = (grid.ravel() for grid in np.mgrid[:tree_count, :127])
     leaves = ids >= 63
     node = helper.make_node(
         "TreeEnsembleRegressor",

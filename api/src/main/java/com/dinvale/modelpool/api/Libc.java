@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.api;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.FunctionDescriptor;
@@ -17,10 +19,17 @@ public final class Libc {
     private static final MethodHandle CALL = Linker.nativeLinker()
             .downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
 
+    private static final Map<String, MemorySegment> FUNCTIONS_BY_NAME = new ConcurrentHashMap<>();
+
     private Libc() {}
 
     public static MemorySegment findFunction(String name) {
-        return Linker.nativeLinker().defaultLookup().findOrThrow(name);
+        MemorySegment function = FUNCTIONS_BY_NAME.get(name);
+        if (function == null) {
+            function = Linker.nativeLinker().defaultLookup().findOrThrow(name);
+            FUNCTIONS_BY_NAME.put(name, function);
+        }
+        return function;
     }
 
     /** Calls a function that returns an {@code int}. */

@@ -9,7 +9,22 @@ public final class ProcessSharing {
     /** What a derived {@code memory} adds for the requests of a model that is not synthetic. */
     public static final long WORKING_BYTES = 256L << 20;
 
+    /** A session takes up to 1.6 times the file of a neural network, and 5.5 times that of a tree ensemble. */
+    private static final int SESSION_SIZE_FACTOR = 6;
+
+    /** Covers an empty session, and the replica's state in the worker and in the process. */
+    private static final long SESSION_OVERHEAD_BYTES = 512 << 10;
+
     private ProcessSharing() {}
+
+    /** Returns the memory of a replica whose artifact has {@code sizeBytes}, if the pool file gives none. */
+    public static long deriveMemoryBytes(ModelPolicyOrBuilder model, long sizeBytes) {
+        long sessionBytes = SESSION_SIZE_FACTOR * sizeBytes + SESSION_OVERHEAD_BYTES;
+        if (countsOnlySession(model, model.getRuntime(), sessionBytes) && mayShare(model, model.getRuntime(), sessionBytes)) {
+            return sessionBytes;
+        }
+        return model.getRuntime().equals("synthetic") ? sizeBytes : 2 * sizeBytes + WORKING_BYTES;
+    }
 
     /**
      * Returns the limit on the memory of a replica whose version has the runtime and memory of {@code model}. The derived
@@ -31,7 +46,9 @@ public final class ProcessSharing {
 
     /** {@code runtime} and {@code memoryBytes} are those of the replica's version. */
     public static boolean mayShare(ModelPolicyOrBuilder model, String runtime, long memoryBytes) {
-        return model.getIsolation() == Isolation.ISOLATION_SHARED
+        return (model.getIsolation() == Isolation.ISOLATION_SHARED
+                        || (model.getIsolation() == Isolation.ISOLATION_DEFAULT
+                                && countsOnlySession(model, runtime, memoryBytes)))
                 && (runtime.equals("onnx") || runtime.equals("synthetic"))
                 && model.getPriority() != Priority.CRITICAL
                 && model.getReserveSlots() == 0

@@ -25,15 +25,8 @@ record ReserveGuard(double spareCpus, double idleCpus, boolean protectedWorker) 
         return cpuCount < slotCount + 2;
     }
 
-    static ReserveGuard evaluate(int cpuCount, int slotCount, List<ReplicaStatus> replicas, int busySlotCount) {
-        int exclusiveCount = 0;
-        double reservedShare = 0;
-        for (ReplicaStatus replica : replicas) {
-            if (replica.getState() == ReplicaState.READY) {
-                exclusiveCount += replica.getExclusiveSlots();
-                reservedShare += replica.getReservedShare();
-            }
-        }
+    /** {@code exclusiveCount} and {@code reservedShare} are the sums over the ready replicas. */
+    static ReserveGuard evaluate(int cpuCount, int slotCount, int exclusiveCount, double reservedShare, int busySlotCount) {
         // With fewer CPUs than slots, each slot has only a part of one.
         double cpusPerSlot = Math.min(1, (double) cpuCount / slotCount);
         double spareCpus =

@@ -1,5 +1,12 @@
 package com.dinvale.modelpool.artifact.transfer;
 
+import java.util.regex.Pattern;
+import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Map;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -18,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** A worker's artifacts on disk, within a byte limit. It evicts the least recently used ones that no replica needs. */
 final class ArtifactCache implements Closeable {
     private static final String LAYOUT = "v1";
+    private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{64}(\\.partial|\\.manifest)?");
 
     /** Unused artifacts leave this much of the disk to model processes, for ONNX Runtime's library and temporary files. */
     private static final long DISK_HEADROOM_BYTES = 64 << 20;
@@ -27,10 +35,14 @@ final class ArtifactCache implements Closeable {
     private final Predicate<String> inUse;
     private final Consumer<String> removalListener;
     private final FileChannel lockFile;
+    private final Map<String, CacheEntry> entries = new LinkedHashMap<>();
     /** From least to most recently used. */
-    private final SequencedMap<String, CacheEntry> entries = new LinkedHashMap<>();
+    private final Set<CacheEntry> unusedEntries = new LinkedHashSet<>();
+    /** Has every entry that is not complete. */
+    private final Set<CacheEntry> growingEntries = new HashSet<>();
 
     private long usedBytes;
+    private long evictableBytes;
 
     ArtifactCache(Path dataDirectory, long capacityBytes, Predicate<String> inUse, Consumer<String> removalListener)
             throws IOException {
@@ -47,21 +59,21 @@ final class ArtifactCache implements Closeable {
 
     /** Adopts the whole files of an earlier process, unverified, and deletes what it left unfinished. */
     void loadEntries() throws IOException {
-        List<Path> files;
+        Map<Path, Long> timesByFile = new HashMap<>();
         try (Stream<Path> listing = Files.list(directory)) {
-            files = listing.sorted(
-                            Comparator.comparingLong(file -> file.toFile().lastModified()))
-                    .toList();
+            listing.forEach(file -> timesByFile.put(file, file.toFile().lastModified()));
         }
+        List<Path> files = new ArrayList<>(timesByFile.keySet());
+        files.sort(Comparator.comparing(timesByFile::get));
         for (Path file : files) {
             String name = file.getFileName().toString();
-            if (!name.matches("[0-9a-f]{64}(\\.partial|\\.manifest)?")) {
+            if (!FILE_NAME.matcher(name).matches()) {
                 continue;
             }
             String hex = name.substring(0, 64);
             if (name.endsWith(".partial")
-                    || !Files.exists(directory.resolve(hex))
-                    || !Files.exists(directory.resolve(hex + CacheEntry.MANIFEST_SUFFIX))) {
+                    || !timesByFile.containsKey(directory.resolve(hex))
+                    || !timesByFile.containsKey(directory.resolve(hex + CacheEntry.MANIFEST_SUFFIX))) {
                 Files.deleteIfExists(file);
             } else if (name.equals(hex)) {
                 addEntry(new CacheEntry(directory, Digests.PREFIX + hex, Files.size(file), true));
@@ -73,7 +85,23 @@ final class ArtifactCache implements Closeable {
     private CacheEntry addEntry(CacheEntry entry) {
         entries.put(entry.getDigest(), entry);
         usedBytes += entry.getSizeBytes();
+        setEvictable(entry, !inUse.test(entry.getDigest()));
+        if (!entry.isComplete()) {
+            growingEntries.add(entry);
+        }
         return entry;
+    }
+
+    private void setEvictable(CacheEntry entry, boolean evictable) {
+        evictableBytes -= unusedEntries.remove(entry) ? entry.getSizeBytes() : 0;
+        evictableBytes += evictable && unusedEntries.add(entry) ? entry.getSizeBytes() : 0;
+    }
+
+    /** Returns the free space that the running fetches leave on the disk. */
+    private long measureFreeBytes() {
+        growingEntries.removeIf(CacheEntry::isComplete);
+        return directory.toFile().getUsableSpace()
+                - growingEntries.stream().mapToLong(CacheEntry::getUnwrittenBytes).sum();
     }
 
     @Nullable
@@ -99,12 +127,7 @@ final class ArtifactCache implements Closeable {
     /** Reserves room for a new artifact. If evictions cannot make enough, it throws and evicts nothing. */
     CacheEntry createEntry(String digest, long sizeBytes) throws IOException {
         Files.createDirectories(directory);
-        long evictableBytes = 0;
-        long freeBytes = directory.toFile().getUsableSpace();
-        for (CacheEntry entry : entries.values()) {
-            evictableBytes += inUse.test(entry.getDigest()) ? 0 : entry.getSizeBytes();
-            freeBytes -= entry.getUnwrittenBytes();
-        }
+        long freeBytes = measureFreeBytes();
         if (sizeBytes > capacityBytes - usedBytes + evictableBytes) {
             throw new IOException("the artifact has " + sizeBytes + " bytes, replicas use "
                     + (usedBytes - evictableBytes) + " bytes of the cache, and --cache-size is " + capacityBytes);
@@ -120,31 +143,31 @@ final class ArtifactCache implements Closeable {
 
     /** Evicts entries until the disk has room for {@code byteCount} bytes, or all that remain are in use. */
     void freeDiskSpace(long byteCount) {
-        long unwrittenBytes = entries.values().stream()
-                .mapToLong(CacheEntry::getUnwrittenBytes)
-                .sum();
-        long targetBytes =
-                usedBytes + directory.toFile().getUsableSpace() - unwrittenBytes - DISK_HEADROOM_BYTES - byteCount;
+        long targetBytes = usedBytes + measureFreeBytes() - DISK_HEADROOM_BYTES - byteCount;
         while (usedBytes > targetBytes && evictEntry()) {}
     }
 
     /** Evicts one entry, if possible one that no peer is reading. Returns false if all are in use. */
     boolean evictEntry() {
-        Optional<CacheEntry> victim = entries.values().stream()
-                .filter(entry -> !inUse.test(entry.getDigest()))
-                .min(Comparator.comparing(entry -> !entry.getSubscribers().isEmpty()));
+        Optional<CacheEntry> victim = unusedEntries.stream()
+                .filter(entry -> entry.getSubscribers().isEmpty())
+                .findFirst()
+                .or(() -> unusedEntries.stream().findFirst());
         victim.ifPresent(this::removeEntry);
         return victim.isPresent();
     }
 
+    /** Must follow each change of whether the entry is in use. */
     void markUsed(CacheEntry entry) {
-        entries.putLast(entry.getDigest(), entry);
+        setEvictable(entry, !inUse.test(entry.getDigest()));
         entry.touchFile();
     }
 
     void removeEntry(CacheEntry entry) {
         if (entries.remove(entry.getDigest(), entry)) {
             usedBytes -= entry.getSizeBytes();
+            setEvictable(entry, false);
+            growingEntries.remove(entry);
             entry.deleteFiles();
             removalListener.accept(entry.getDigest());
         }

@@ -41,6 +41,11 @@ final class ImageLoad {
     /** Less work than this is not worth the start of a thread. */
     private static final long MIN_BYTES_PER_THREAD = 32 << 20;
 
+    /** The loop itself verifies an artifact up to this size, in less time than the start of a thread takes. */
+    private static final long MAX_INLINE_BYTES = 256 << 10;
+
+    private static final long IDLE_THREAD_MILLIS = 50;
+
     /** Fetched chunks beyond this backlog are read from the cache afterwards. */
     private static final int MAX_BACKLOG_CHUNKS = 16;
 
@@ -50,7 +55,8 @@ final class ImageLoad {
     private final ApprovedArtifact artifact;
     private final CompletableFuture<VerifiedImage> result;
     private final MemoryFile copy;
-    private final ThreadPoolExecutor threads;
+    private final int threadCount;
+    private final Executor threads;
     private final Set<Integer> writtenChunks = ConcurrentHashMap.newKeySet();
     private final AtomicInteger backlog = new AtomicInteger();
     private final AtomicLong residentBytes = new AtomicLong();
@@ -88,23 +94,29 @@ final class ImageLoad {
         this.artifact = artifact;
         this.result = result;
         copy = new MemoryFile(artifact.getDigest());
-        int threadCount = Math.clamp(
+        threadCount = Math.clamp(
                 artifact.getSizeBytes() / MIN_BYTES_PER_THREAD,
                 1,
                 Math.min(maxThreadCount, Runtime.getRuntime().availableProcessors()));
+        threads = artifact.getSizeBytes() <= MAX_INLINE_BYTES ? loop : createThreads(threadCount, threadInitializer);
+    }
+
+    /** The threads end soon, because there may be hundreds of loads in a second. */
+    private static Executor createThreads(int threadCount, Runnable threadInitializer) {
         ThreadFactory factory =
                 Thread.ofPlatform().name("artifact-load").daemon().factory();
-        threads = new ThreadPoolExecutor(
+        ThreadPoolExecutor threads = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
-                1,
-                TimeUnit.SECONDS,
+                IDLE_THREAD_MILLIS,
+                TimeUnit.MILLISECONDS,
                 new LinkedBlockingQueue<>(),
                 task -> factory.newThread(() -> {
                     threadInitializer.run();
                     task.run();
                 }));
         threads.allowCoreThreadTimeOut(true);
+        return threads;
     }
 
     /** Takes a chunk that a fetch has verified and written to {@code entry}, so that it need not be hashed again. */
@@ -238,7 +250,7 @@ final class ImageLoad {
 
     private CompletableFuture<Void> runReaders(Runnable reader) {
         return CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(reader, threads))
-                .limit(threads.getCorePoolSize())
+                .limit(threadCount)
                 .toArray(CompletableFuture<?>[]::new));
     }
 

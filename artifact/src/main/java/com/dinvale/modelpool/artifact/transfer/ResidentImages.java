@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.artifact.transfer;
 
+import java.util.TreeSet;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.ChunkManifest;
@@ -51,7 +52,9 @@ final class ResidentImages {
     /** The candidates whose image has failed. They get no other. */
     private final Set<CacheEntry> failedEntries = new HashSet<>();
 
-    private List<CacheEntry> candidates = List.of();
+    private final Map<String, CacheEntry> candidatesByDigest = new HashMap<>();
+    private final Set<CacheEntry> candidates = new TreeSet<>(
+            Comparator.comparingLong((CacheEntry entry) -> -entry.getSizeBytes()).thenComparing(CacheEntry::getDigest));
     private boolean loading;
     private long unreservedBytes;
     private Scheduler.@Nullable Timer leaseCheck;
@@ -74,16 +77,25 @@ final class ResidentImages {
     }
 
     /**
-     * {@code entries} are those that no replica has loaded, and may include running prefetches. While {@code nextLoading},
-     * no file is read.
+     * {@code entry} is that of {@code digest} if no replica has loaded it, and may be a running prefetch; otherwise it is
+     * null. Takes effect with the next {@link #setLoading}.
      */
-    void setCandidates(List<CacheEntry> entries, boolean nextLoading) {
-        candidates = entries.stream()
-                .filter(entry -> entry.isPrefetched() || entry.getSizeBytes() >= MappedFile.MIN_BYTES)
-                .sorted(Comparator.comparingLong((CacheEntry entry) -> -entry.getSizeBytes())
-                        .thenComparing(CacheEntry::getDigest))
-                .toList();
-        failedEntries.removeIf(entry -> !candidates.contains(entry));
+    void setUnloadedEntry(String digest, @Nullable CacheEntry entry) {
+        CacheEntry previous = candidatesByDigest.remove(digest);
+        if (previous != null) {
+            candidates.remove(previous);
+        }
+        if (entry != null && (entry.isPrefetched() || entry.getSizeBytes() >= MappedFile.MIN_BYTES)) {
+            candidatesByDigest.put(digest, entry);
+            candidates.add(entry);
+        }
+        if (previous != null && !previous.equals(candidatesByDigest.get(digest))) {
+            failedEntries.remove(previous);
+        }
+    }
+
+    /** While {@code nextLoading}, no file is read. */
+    void setLoading(boolean nextLoading) {
         loading = nextLoading;
         updateImages();
     }
@@ -150,8 +162,10 @@ final class ResidentImages {
         long totalBytes = 0;
         for (CacheEntry entry : candidates) {
             double share = imagesByEntry.containsKey(entry) ? RETAINED_SHARE : ADMITTED_SHARE;
-            if (selected.size() < MAX_IMAGE_COUNT
-                    && totalBytes + entry.getSizeBytes() < share * unreservedBytes
+            if (selected.size() == MAX_IMAGE_COUNT) {
+                break;
+            }
+            if (totalBytes + entry.getSizeBytes() < share * unreservedBytes
                     && !failedEntries.contains(entry)) {
                 totalBytes += entry.getSizeBytes();
                 selected.add(entry);
@@ -205,6 +219,7 @@ final class ResidentImages {
     }
 
     void close() {
-        setCandidates(List.of(), true);
+        candidates.clear();
+        setLoading(true);
     }
 }

@@ -38,6 +38,7 @@ public final class TransferEngine {
     /** The leases of the running prefetches, by digest. */
     private final Map<String, CompletableFuture<Path>> prefetches = new HashMap<>();
 
+    private final Set<String> loadingDigests = new HashSet<>();
     private final ArtifactCache cache;
     private final ResidentImages residentImages;
     private final ChunkVerifier verifier;
@@ -72,7 +73,7 @@ public final class TransferEngine {
                     e);
         }
         while (!settings.cacheEnabled() && cache.evictEntry()) {}
-        updateResidentImages();
+        cache.listUndamagedEntries().forEach(entry -> residentImages.setUnloadedEntry(entry.getDigest(), entry));
         Transport transport = new Transport(loop, node.security());
         verifier = new ChunkVerifier(loop, budget, threadInitializer);
         downloader = new Downloader(
@@ -119,7 +120,7 @@ public final class TransferEngine {
     /** Verifies the artifact, and completes {@code image}. The caller must hold a lease on {@code digest}. */
     public void loadImage(String digest, Runnable threadInitializer, CompletableFuture<VerifiedImage> image) {
         Objects.requireNonNull(demands.get(digest), digest).addImage(threadInitializer, image);
-        updateResidentImages();
+        updateResidentImages(digest);
     }
 
     @SuppressWarnings("UndefinedEquals") // An image is identified by its future.
@@ -127,7 +128,7 @@ public final class TransferEngine {
         Demand demand = demands.get(digest);
         if (demand != null && demand.images.containsKey(image)) {
             demand.images.remove(image).close();
-            updateResidentImages();
+            updateResidentImages(digest);
         }
     }
 
@@ -152,11 +153,18 @@ public final class TransferEngine {
         return residentImages.getResidentBytes();
     }
 
-    private void updateResidentImages() {
-        List<CacheEntry> entries = cache.listUndamagedEntries().stream()
-                .filter(entry -> !demands.containsKey(entry.getDigest()) || !demands.get(entry.getDigest()).loaded)
-                .toList();
-        residentImages.setCandidates(entries, demands.values().stream().anyMatch(demand -> !demand.images.isEmpty()));
+    /** Must follow each change of the entry or of the demand for {@code digest}. */
+    private void updateResidentImages(String digest) {
+        CacheEntry entry = cache.findEntry(digest);
+        Demand demand = demands.get(digest);
+        boolean unloaded = entry != null && !entry.isDamaged() && (demand == null || !demand.loaded);
+        residentImages.setUnloadedEntry(digest, unloaded ? entry : null);
+        if (demand == null || demand.images.isEmpty()) {
+            loadingDigests.remove(digest);
+        } else {
+            loadingDigests.add(digest);
+        }
+        residentImages.setLoading(!loadingDigests.isEmpty());
     }
 
     private void removeCorruptEntry(CacheEntry entry, String damage) {
@@ -246,7 +254,7 @@ public final class TransferEngine {
     }
 
     private void reportDropped(String digest) {
-        updateResidentImages();
+        updateResidentImages(digest);
         if (introduced) {
             tracker.accept(TrackerRequest.newBuilder().addDroppedDigests(digest).build());
         }
@@ -360,7 +368,7 @@ public final class TransferEngine {
                 return;
             }
             entry.setPrefetched(priority == FetchPriority.PREFETCH);
-            updateResidentImages();
+            updateResidentImages(artifact.getDigest());
             entry.setChunkListener(new CacheEntry.ChunkListener() {
                 @Override
                 public void onChunk(ChunkManifest manifest, int index, ByteBuf data) {
@@ -401,7 +409,7 @@ public final class TransferEngine {
             List.copyOf(leases).forEach(lease -> lease.complete(entry.getFile()));
             cache.markUsed(entry);
             images.values().forEach(this::continueLoad);
-            updateResidentImages();
+            updateResidentImages(artifact.getDigest());
         }
 
         private void failLeases(String cause) {
@@ -431,7 +439,7 @@ public final class TransferEngine {
             } else if (entry != null) {
                 cache.removeEntry(entry);
             }
-            updateResidentImages();
+            updateResidentImages(artifact.getDigest());
         }
     }
 }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.policy;
 
+import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.pool.PoolFile;
@@ -36,8 +37,6 @@ public record PoolChange(
         boolean reapprove,
         @Nullable ReplicatedState backup,
         ChangeScope scope) {
-    /** A real runtime holds the file and its own copy of the weights while it loads, besides this much of its own. */
-    private static final long RUNTIME_OVERHEAD_BYTES = 256L << 20;
 
     public PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision, boolean prune, boolean reapprove) {
         this(models, List.of(), expectedRevision, prune, reapprove, null, new ChangeScope.WholePool());
@@ -185,7 +184,9 @@ public record PoolChange(
             if (before.getMemoryDerived()
                     && model.getMemoryDerived()
                     && before.getActiveDigest().equals(model.getActiveDigest())
-                    && before.getRuntime().equals(model.getRuntime())) {
+                    && before.getRuntime().equals(model.getRuntime())
+                    && before.getIsolation() == model.getIsolation()
+                    && resolveMemory(before, artifacts.get(model.getActiveDigest())) == resolved.getMemoryBytes()) {
                 // The stored value may follow another rule, and deriving it again would start a rollout.
                 resolved.setMemoryBytes(before.getMemoryBytes());
             }
@@ -224,7 +225,7 @@ public record PoolChange(
             return model.getMemoryBytes();
         }
         long sizeBytes = artifact == null ? 1 : Math.max(1, artifact.getSizeBytes());
-        return model.getRuntime().equals("synthetic") ? sizeBytes : 2 * sizeBytes + RUNTIME_OVERHEAD_BYTES;
+        return ProcessSharing.deriveMemoryBytes(model, sizeBytes);
     }
 
     private static boolean isDeployed(ModelPolicy model, String digest) {

@@ -115,6 +115,18 @@ class SharedReplicaTest {
     }
 
     @Test
+    void countsOnlyTheReservesOfReadyReplicasAgainstTransfers() {
+        FakeWorker worker = new FakeWorker(2, 2, 2);
+        worker.approveModel("c");
+        worker.applyAssignment(List.of(), createDesired("c", ReplicaClass.PINNED, 1, 0.5));
+        assertThat(worker.core.getSlots().countReadyExclusiveSlots()).isZero();
+        assertThat(worker.core.getSlots().sumReadyShares()).isZero();
+        worker.clock.advanceBy(LOAD_NANOS);
+        assertThat(worker.core.getSlots().countReadyExclusiveSlots()).isEqualTo(1);
+        assertThat(worker.core.getSlots().sumReadyShares()).isEqualTo(0.5);
+    }
+
+    @Test
     void queuesAnAttemptUntilItsProcessHasAThread() {
         FakeWorker worker = new FakeWorker(2, 2, 1);
         worker.loadModel("s-shared", 0, 0);
