@@ -168,11 +168,10 @@ def main() -> None:
     arguments.models.mkdir(exist_ok=True)
     requests = prepare_requests(arguments.models, arguments.count)
     critical = Request("critical", CRITICAL_BODY, None)
-    own_count = arguments.count if arguments.isolation == "process" else 8
-    options = ["--workers=1", "--worker-slots=4", "--worker-memory=64GiB", f"--worker-max-models={own_count + 1}"]
+    options = ["--workers=1", "--worker-slots=4", "--worker-memory=64GiB", f"--worker-max-models={arguments.count + 1}"]
     with start_cluster(arguments.installation, *options) as cluster, contextlib.ExitStack() as stack:
         apply_models(cluster, arguments, requests)
-        client = Client(cluster.list_nodes("gateway")[0]["http_address"])
+        client = Client(cluster.list_nodes("gateway")[0]["http"])
         pids = {role: cluster.list_nodes(role)[0]["pid"] for role in ("controller", "gateway", "worker")}
         worker = cluster.list_nodes("worker")[0]
 
@@ -192,7 +191,7 @@ def main() -> None:
 
         wait_until("a first model answers", lambda: answers_request(requests[-1]))
         with measure_phase("store", client, pids) as latencies:
-            latencies += client.send_all(requests[:-1], 16 if own_count <= 8 else 1)
+            latencies += client.send_all(requests[:-1], 1 if arguments.isolation == "process" else 16)
         weights = 1 / np.arange(1, len(requests) + 1)
         indexes = np.random.default_rng(0).choice(len(requests), 20_000, p=weights / weights.sum())
         with measure_phase("warm", client, pids) as latencies:
