@@ -120,7 +120,9 @@ def read_footprint(pid: int) -> Any:
 
 
 def format_latencies(latencies: list[float]) -> str:
-    return f"p50 {statistics.median(latencies):.1f} ms, p99 {np.percentile(latencies, 99):.1f}, max {max(latencies):.1f}"
+    return (
+        f"p50 {statistics.median(latencies):.1f} ms, p99 {np.percentile(latencies, 99):.1f}, max {max(latencies):.1f}"
+    )
 
 
 @contextlib.contextmanager

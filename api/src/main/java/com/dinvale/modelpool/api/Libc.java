@@ -1,7 +1,5 @@
 package com.dinvale.modelpool.api;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.FunctionDescriptor;
@@ -9,6 +7,8 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Calls functions of the C library. They share a downcall handle with four integer registers, or one with eight, because

@@ -20,7 +20,8 @@ public final class ProcessSharing {
     /** Returns the memory of a replica whose artifact has {@code sizeBytes}, if the pool file gives none. */
     public static long deriveMemoryBytes(ModelPolicyOrBuilder model, long sizeBytes) {
         long sessionBytes = SESSION_SIZE_FACTOR * sizeBytes + SESSION_OVERHEAD_BYTES;
-        if (countsOnlySession(model, model.getRuntime(), sessionBytes) && mayShare(model, model.getRuntime(), sessionBytes)) {
+        if (countsOnlySession(model, model.getRuntime(), sessionBytes)
+                && mayShare(model, model.getRuntime(), sessionBytes)) {
             return sessionBytes;
         }
         return model.getRuntime().equals("synthetic") ? sizeBytes : 2 * sizeBytes + WORKING_BYTES;

@@ -1,9 +1,5 @@
 package com.dinvale.modelpool.worker;
 
-import com.dinvale.modelpool.api.proto.ReplicaState;
-import com.dinvale.modelpool.api.proto.ReplicaStatus;
-import java.util.List;
-
 /**
  * What a worker's reserves leave for artifact transfers.
  *
@@ -26,7 +22,8 @@ record ReserveGuard(double spareCpus, double idleCpus, boolean protectedWorker) 
     }
 
     /** {@code exclusiveCount} and {@code reservedShare} are the sums over the ready replicas. */
-    static ReserveGuard evaluate(int cpuCount, int slotCount, int exclusiveCount, double reservedShare, int busySlotCount) {
+    static ReserveGuard evaluate(
+            int cpuCount, int slotCount, int exclusiveCount, double reservedShare, int busySlotCount) {
         // With fewer CPUs than slots, each slot has only a part of one.
         double cpusPerSlot = Math.min(1, (double) cpuCount / slotCount);
         double spareCpus =

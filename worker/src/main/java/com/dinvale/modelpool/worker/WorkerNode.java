@@ -206,8 +206,8 @@ public final class WorkerNode implements RunningNode {
         ReserveGuard guard = ReserveGuard.evaluate(
                 cpuCount,
                 settings.slotCount(),
-core.getSlots().countReadyExclusiveSlots(),
-core.getSlots().sumReadyShares(),
+                core.getSlots().countReadyExclusiveSlots(),
+                core.getSlots().sumReadyShares(),
                 core.getSlots().countBusySlots());
         artifacts.setSpareCpus(guard.spareCpus(), guard.idleCpus());
         if (guard.protectedWorker() != protectedWorker) {

@@ -3,9 +3,6 @@ package com.dinvale.modelpool.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import com.dinvale.modelpool.api.proto.ReplicaState;
-import com.dinvale.modelpool.api.proto.ReplicaStatus;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -1,12 +1,5 @@
 package com.dinvale.modelpool.artifact.transfer;
 
-import java.util.regex.Pattern;
-import java.util.LinkedHashSet;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Map;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -17,8 +10,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.*;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +101,9 @@ final class ArtifactCache implements Closeable {
     private long measureFreeBytes() {
         growingEntries.removeIf(CacheEntry::isComplete);
         return directory.toFile().getUsableSpace()
-                - growingEntries.stream().mapToLong(CacheEntry::getUnwrittenBytes).sum();
+                - growingEntries.stream()
+                        .mapToLong(CacheEntry::getUnwrittenBytes)
+                        .sum();
     }
 
     @Nullable

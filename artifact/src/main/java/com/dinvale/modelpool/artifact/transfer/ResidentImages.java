@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.artifact.transfer;
 
-import java.util.TreeSet;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.ChunkManifest;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -53,8 +53,9 @@ final class ResidentImages {
     private final Set<CacheEntry> failedEntries = new HashSet<>();
 
     private final Map<String, CacheEntry> candidatesByDigest = new HashMap<>();
-    private final Set<CacheEntry> candidates = new TreeSet<>(
-            Comparator.comparingLong((CacheEntry entry) -> -entry.getSizeBytes()).thenComparing(CacheEntry::getDigest));
+    private final Set<CacheEntry> candidates =
+            new TreeSet<>(Comparator.comparingLong((CacheEntry entry) -> -entry.getSizeBytes())
+                    .thenComparing(CacheEntry::getDigest));
     private boolean loading;
     private long unreservedBytes;
     private Scheduler.@Nullable Timer leaseCheck;
@@ -165,8 +166,7 @@ final class ResidentImages {
             if (selected.size() == MAX_IMAGE_COUNT) {
                 break;
             }
-            if (totalBytes + entry.getSizeBytes() < share * unreservedBytes
-                    && !failedEntries.contains(entry)) {
+            if (totalBytes + entry.getSizeBytes() < share * unreservedBytes && !failedEntries.contains(entry)) {
                 totalBytes += entry.getSizeBytes();
                 selected.add(entry);
             }

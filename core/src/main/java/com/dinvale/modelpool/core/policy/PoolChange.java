@@ -1,7 +1,7 @@
 package com.dinvale.modelpool.core.policy;
 
-import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.pool.TenantSchema;

@@ -145,12 +145,17 @@ public final class SlotScheduler<P> {
 
     /** Returns the exclusive slots of the replicas that accept attempts. */
     public int countReadyExclusiveSlots() {
-        return (int) slots.stream().filter(slot -> slot.owner != null && slot.owner.accepting).count();
+        return (int) slots.stream()
+                .filter(slot -> slot.owner != null && slot.owner.accepting)
+                .count();
     }
 
     /** Returns the guaranteed shares of the replicas that accept attempts. */
     public double sumReadyShares() {
-        return replicas.stream().filter(replica -> replica.accepting).mapToDouble(SlotReplica::getReservedShare).sum();
+        return replicas.stream()
+                .filter(replica -> replica.accepting)
+                .mapToDouble(SlotReplica::getReservedShare)
+                .sum();
     }
 
     /** Returns whether the reserves may grow by {@code addedSlots}. */

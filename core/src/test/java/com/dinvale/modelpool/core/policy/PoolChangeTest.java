@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
@@ -160,6 +161,27 @@ class PoolChangeTest {
                         .setRuntime("synthetic")
                         .setMemoryBytes(100)
                         .build());
+    }
+
+    @Test
+    void derivedMemoryOfAnOnnxModelCountsOnlyItsSessionWhileItMayShareAProcess() {
+        String small = "{name: triage, runtime: onnx, approved_digests: [$A], quota: {rate: 1}}";
+        applyModels(small);
+        assertThat(getTriage().getMemoryBytes()).isEqualTo(600 + (512 << 10));
+        assertThat(ProcessSharing.mayShare(getTriage())).isTrue();
+        assertThat(ProcessSharing.getMemoryLimitBytes(getTriage())).isGreaterThan(200 + (256 << 20));
+
+        for (String key : List.of("isolation: process", "threads: 2")) {
+            applyModels(small.replace("quota", key + ", quota"));
+            assertThat(getTriage().getMemoryBytes()).isEqualTo(200 + (256 << 20));
+            assertThat(ProcessSharing.mayShare(getTriage())).isFalse();
+            applyModels(small);
+            assertThat(ProcessSharing.mayShare(getTriage())).isTrue();
+        }
+        assertThat(ProcessSharing.deriveMemoryBytes(getTriage().toBuilder().setReserveReplicas(1), 100))
+                .isEqualTo(200 + (256 << 20));
+        applyModels(small.replace("quota", "memory: 1MiB, quota"));
+        assertThat(ProcessSharing.mayShare(getTriage())).isFalse();
     }
 
     @Test
