@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.CallTrace;
@@ -107,7 +108,8 @@ final class SimulatedGateway implements RouterHost<String> {
     @Override
     public void reportDemand(DemandReport report) {
         if (!leaderUnreachable) {
-            pool.scheduler.schedule(LINK_NANOS, () -> pool.planner.onDemandReport(id, report));
+            NodeMessage message = NodeMessage.newBuilder().setDemandReport(report).build();
+            pool.scheduler.schedule(LINK_NANOS, () -> pool.deliverMessage(id, message));
         }
     }
 

@@ -15,6 +15,7 @@ import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
@@ -130,6 +131,9 @@ final class SimulatedPool {
 
     /** Runs each planning round. */
     Consumer<Runnable> roundRunner = Runnable::run;
+
+    /** Runs the leader's handling of each message. */
+    Consumer<Runnable> messageRunner = Runnable::run;
 
     /** The leader's clock is at least this value, so that a benchmark can let a round see its real duration. */
     LongSupplier minLeaderNanos = () -> Long.MIN_VALUE;
@@ -408,8 +412,12 @@ final class SimulatedPool {
             }
         });
         if (demandReported) {
-            planner.onDemandReport(gatewayId, report.build());
+            messageRunner.accept(() -> planner.onDemandReport(gatewayId, report.build()));
         }
+    }
+
+    void deliverMessage(String nodeId, NodeMessage message) {
+        messageRunner.accept(() -> leader.onMessage(nodeId, message));
     }
 
     private void addOutcomes(ModelDemand.Builder demand) {

@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.DesiredReplica;
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -163,9 +164,13 @@ final class SimulatedWorker {
     }
 
     private void applyPolicy(PolicySnapshot policy) {
+        applyPolicy(policy, Stream.empty());
+    }
+
+    private void applyPolicy(PolicySnapshot policy, Stream<String> assignedNames) {
         core.applyPolicyExcerpt(policy.createExcerpt(Stream.concat(
                         pool.excerptNames != null
-                                ? pool.excerptNames.stream()
+                                ? Stream.concat(pool.excerptNames.stream(), assignedNames)
                                 : policy.listModels().stream().map(ModelPolicy::getName),
                         core.listReplicas().stream().map(ReplicaStatus::getModel))
                 .collect(Collectors.toSet())));
@@ -177,6 +182,10 @@ final class SimulatedWorker {
             if (session == current) {
                 assignment.getEvictionsList().forEach(this::checkEviction);
                 pool.evictionCount += assignment.getEvictionsCount();
+                if (pool.excerptNames != null) {
+                    applyPolicy(
+                            pool.policy, assignment.getReplicasList().stream().map(DesiredReplica::getModel));
+                }
                 core.applyAssignment(assignment);
             }
         });
@@ -243,7 +252,7 @@ final class SimulatedWorker {
         int current = session;
         pool.scheduler.schedule(LINK_NANOS, () -> {
             if (session == current && equals(pool.sessionsById.get(id))) {
-                pool.leader.onMessage(id, message);
+                pool.deliverMessage(id, message);
             }
         });
         return true;
