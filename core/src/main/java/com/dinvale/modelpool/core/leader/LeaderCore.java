@@ -154,6 +154,9 @@ public final class LeaderCore implements AutoCloseable {
         if (message.hasTracker()) {
             tracker.onRequest(nodeId, message.getTracker());
         }
+        if (!revisionPending) {
+            planner.planColdStarts();
+        }
     }
 
     public void onSessionClosed(String nodeId) {

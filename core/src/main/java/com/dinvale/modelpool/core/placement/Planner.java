@@ -15,7 +15,7 @@ import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.placement.reserve.Reconciler;
-import com.dinvale.modelpool.core.placement.rules.ColdStartRules;
+import com.dinvale.modelpool.core.placement.rules.BlockRules;
 import com.dinvale.modelpool.core.placement.rules.DemandRules;
 import com.dinvale.modelpool.core.placement.rules.PrefetchPlan;
 import com.dinvale.modelpool.core.placement.rules.PrefetchRules;
@@ -63,12 +63,14 @@ public final class Planner {
     private final ModelTracker models;
     private final RolloutTracker rollouts;
     private final Reconciler reconciler;
+    private final ColdStartQueue coldStarts;
     private final PassTimer standbyTimer;
     private final PassTimer prefetchTimer;
     private final long startNanos;
     private PrefetchPlan prefetchPlan = PrefetchPlan.EMPTY;
     private @Nullable PrefetchRules prefetchPass;
     private boolean discovering = true;
+    private boolean planned;
     private long lastDiscoveryNanos;
     private int expectedWorkerCount;
 
@@ -86,6 +88,7 @@ public final class Planner {
         models = new ModelTracker(state);
         rollouts = new RolloutTracker(state, writer, events, term);
         reconciler = new Reconciler(state, writer::applyActions);
+        coldStarts = new ColdStartQueue(state, writer, models);
         startNanos = livenessClock.getNanos();
         standbyTimer = new PassTimer(0, scheduler.getNanos());
         prefetchTimer = new PassTimer(WORK.retryNanos(), scheduler.getNanos());
@@ -131,9 +134,21 @@ public final class Planner {
     }
 
     public void onDemandReport(String gatewayId, DemandReport report) {
-        report.getModelsList().forEach(demand -> models.applyDemand(gatewayId, demand, report.getIntervalNanos()));
+        for (ModelDemand demand : report.getModelsList()) {
+            ModelState model = models.applyDemand(gatewayId, demand, report.getIntervalNanos());
+            if (model != null && demand.getUnserved()) {
+                models.updateDemand(model);
+                models.updateSupply(model);
+                coldStarts.offerModel(model);
+            }
+        }
         workers.applyGatewayReport(gatewayId, report);
         rollouts.recordGatewayMessage(gatewayId);
+    }
+
+    /** Starts the loads that requests wait for. The owner calls this after each message, so that they need no round. */
+    public void planColdStarts() {
+        coldStarts.planFirstModels(discovering);
     }
 
     /** Loads a replica of the model unless it has one, as a waiting request would. */
@@ -160,7 +175,7 @@ public final class Planner {
 
     /** Returns the models whose requests the gateways should refuse. */
     public BlockedModels listBlockedModels() {
-        return ColdStartRules.listBlockedModels(state);
+        return BlockRules.listBlockedModels(state);
     }
 
     /** Returns how many models the next round visits, apart from those whose periodic turn it is. */
@@ -175,23 +190,27 @@ public final class Planner {
         discovering = discovering && !isDiscoveryComplete(termNanos);
         // Where no gateway lists the missing workers, surplus loads for a few of them are cancelled when they report.
         int knownCount = state.getOccupancies().size() + state.getLateWorkers().getWorkerCount();
+        writer.startRound();
+        rollouts.checkGateways();
         if (discovering
                 && (termNanos < LIVENESS.discoveryNanos()
                         || (workers.isJoining()
                                 && termNanos < LIVENESS.maxDiscoveryNanos()
                                 && knownCount < LIVENESS.minDiscoveredShare() * expectedWorkerCount))) {
+            // A gateway's word that it has no replica needs no complete view.
+            coldStarts.planAllModels(true);
+            writer.flushUrgentChanges();
             return;
         }
-        writer.startRound();
-        rollouts.checkGateways();
         List<ModelState> dueModels = selectDueModels();
+        planned = true;
         dueModels.forEach(rollouts::updateRollout);
         boolean periodic = state.getRound().index() % WORK.getRoundsPerPass() == 0;
         reconciler.planRound(dueModels, !discovering, periodic);
         planDemand(dueModels);
         dueModels.forEach(rollouts::updateRouting);
         Predicate<ModelState> unchanged = model -> state.getNanos() - model.getChangedNanos() >= SETTLE_NANOS;
-        dueModels.stream().filter(unchanged).forEach(models::deactivateIdleModel);
+        dueModels.forEach(models::deactivateIdleModel);
         state.getDirtyModels().stream().filter(unchanged).toList().forEach(models::cleanSettledModel);
         boolean background = !discovering && state.getRemainingLoadCount() > 0;
         if (background && periodic && standbyTimer.isDue(state.getNanos())) {
@@ -225,7 +244,7 @@ public final class Planner {
         for (ModelState model : state.getDirtyModels()) {
             models.updateDemand(model);
             if (periodic.contains(model)
-                    || state.getRound().index() == 1
+                    || !planned
                     || (hasTurn(model)
                             && (nowNanos - model.getChangedNanos() < SETTLE_NANOS
                                     || model.getRollout().isReplacing()))
@@ -247,18 +266,17 @@ public final class Planner {
     }
 
     private void planDemand(List<ModelState> dueModels) {
-        List<Rule> replacementRules = DemandRules.listReplacementRules(rollouts.hasUnreportedGateway());
         for (ModelState model : dueModels) {
-            applyRules(replacementRules, model);
+            applyRules(DemandRules.REPLACEMENT_RULES, model);
             models.updateSupply(model);
-            writer.applyActions(DemandRules.scaleIn(state, model, rollouts.hasUnreportedGateway()));
+            writer.applyActions(DemandRules.scaleIn(state, model));
+            coldStarts.offerModel(model);
         }
-        List<ModelState> growing = DemandRules.listGrowingModels(state);
-        for (ModelState model : growing) {
+        coldStarts.planAllModels(discovering);
+        for (ModelState model : DemandRules.listGrowingModels(state)) {
             writer.applyActions(DemandRules.scaleOut(state, model));
             models.updateSupply(model);
         }
-        writer.applyActions(ColdStartRules.limitQueue(state, growing));
         if (!discovering) {
             dueModels.forEach(model -> writer.applyActions(DemandRules.localizeDemand(state, model)));
         }

@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.core.policy.Footprint;
 import com.dinvale.modelpool.core.residency.ReplicaHost.Events;
 import com.dinvale.modelpool.core.residency.ReplicaHost.Instance;
 import com.dinvale.modelpool.core.slots.ExecutionTime;

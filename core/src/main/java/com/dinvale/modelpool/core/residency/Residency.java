@@ -23,6 +23,7 @@ import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.policy.CacheCapacity;
+import com.dinvale.modelpool.core.policy.Footprint;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import com.dinvale.modelpool.core.slots.SlotReplica;
 import com.dinvale.modelpool.core.slots.SlotScheduler;

@@ -7,7 +7,9 @@ import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Ejection;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Tells the leader about the models that had traffic: periodically, and at once for one that has no replica. */
@@ -19,6 +21,7 @@ final class DemandReporter {
     private final Scheduler.Timer timer;
     private final CoalescingTimer earlyTimer;
     private final List<Ejection> ejections = new ArrayList<>();
+    private final Set<String> coldNames = new LinkedHashSet<>();
     private List<ModelStatistics> activeModels = new ArrayList<>();
     private long reportedNanos;
 
@@ -26,7 +29,7 @@ final class DemandReporter {
         this.scheduler = scheduler;
         this.leader = leader;
         reportedNanos = scheduler.getNanos();
-        earlyTimer = new CoalescingTimer(scheduler, this::sendReport);
+        earlyTimer = new CoalescingTimer(scheduler, this::sendColdModels);
         timer = scheduler.scheduleRepeating(THRESHOLDS.reportIntervalNanos(), this::sendReport);
     }
 
@@ -41,8 +44,18 @@ final class DemandReporter {
         }
     }
 
-    void scheduleEarlyReport() {
-        earlyTimer.scheduleBy(reportedNanos + THRESHOLDS.pollNanos());
+    /** The models of one event share a message. Their requests are counted in the periodic report. */
+    void announceColdModel(String name) {
+        coldNames.add(name);
+        earlyTimer.scheduleBy(scheduler.getNanos());
+    }
+
+    private void sendColdModels() {
+        DemandReport.Builder report = DemandReport.newBuilder();
+        coldNames.forEach(name ->
+                report.addModelsBuilder().setModel(name).setWaitingCount(1).setUnserved(true));
+        coldNames.clear();
+        leader.accept(report.build());
     }
 
     void close() {

@@ -57,7 +57,9 @@ final class ModelRoute<P> {
     private final Set<Call<P>> overrunningCalls = new HashSet<>();
     private final DemandReporter demand;
 
-    private long earlyReportNanos;
+    /** The leader has been told that the model has no replica. That is repeated at most once between two reports. */
+    private boolean announced;
+
     private long usedNanos;
     /** The digest of all serving versions; empty if they have several. */
     private String servingDigest = "";
@@ -76,12 +78,11 @@ final class ModelRoute<P> {
         Scheduler scheduler = shared.context.scheduler;
         host = shared.host;
         demand = shared.demand;
-        earlyReportNanos = scheduler.getNanos() - THRESHOLDS.recheckNanos();
 
         hedging = shared.hedging;
         model = new ModelContext(shared.context, policy, this::countWaitingCalls);
-        statistics = new ModelStatistics(model, shared.demand::markActive);
         replicas = new ReplicaSelector(model);
+        statistics = new ModelStatistics(model, replicas::hasAnsweringReplica, shared.demand::markActive);
         claim = new CpuClaim(model, this::dispatchWaitingCalls);
         poolLoads = shared.loads;
         occupancy = new Occupancy(shared.occupancy);
@@ -183,6 +184,7 @@ final class ModelRoute<P> {
     }
 
     void addReplica(Replica replica, WorkerSession<P> session) {
+        announced = false;
         sessions.put(replica, session);
         replicas.addReplica(replica);
     }
@@ -193,6 +195,9 @@ final class ModelRoute<P> {
         replicas.removeReplica(replica);
         if (!replicas.hasReplica(replica.digest)) {
             failCallsWithoutLoad();
+            if (occupancy.getCallCount() > 0) {
+                announceIfCold();
+            }
         }
     }
 
@@ -239,14 +244,17 @@ final class ModelRoute<P> {
         }
     }
 
-    /** A model that needs a load is reported to the leader at once, at most once per {@code recheckNanos}. */
     void recordOffer() {
+        announced &= statistics.isActive();
         statistics.recordOffer();
-        if (!replicas.hasReplica("")
-                && !servingQueue.loads.isLoading()
-                && model.gateway.scheduler.getNanos() - earlyReportNanos >= THRESHOLDS.recheckNanos()) {
-            earlyReportNanos = model.gateway.scheduler.getNanos();
-            demand.scheduleEarlyReport();
+        announceIfCold();
+    }
+
+    /** A model that needs a load is reported to the leader at once, and then with the periodic reports. */
+    private void announceIfCold() {
+        if (!announced && !replicas.hasReplica("") && !servingQueue.loads.isLoading()) {
+            announced = true;
+            demand.announceColdModel(model.name);
         }
     }
 

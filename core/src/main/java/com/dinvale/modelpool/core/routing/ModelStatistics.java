@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,7 @@ public final class ModelStatistics {
     }
 
     private final ModelContext model;
+    private final BooleanSupplier served;
     private final Consumer<ModelStatistics> onActive;
     private final long[] failureCounts = new long[Reason.values().length];
     private final long[] attemptCounts = new long[AttemptEvent.values().length];
@@ -94,7 +96,8 @@ public final class ModelStatistics {
     private ModelDemand.@Nullable Builder demand;
 
     /** {@code onActive} is told once after each {@link #takeDemand} that there is something to report. */
-    ModelStatistics(ModelContext model, Consumer<ModelStatistics> onActive) {
+    ModelStatistics(ModelContext model, BooleanSupplier served, Consumer<ModelStatistics> onActive) {
+        this.served = served;
         this.model = model;
         this.onActive = onActive;
     }
@@ -251,6 +254,11 @@ public final class ModelStatistics {
         }
     }
 
+    /** Returns whether the next report includes the model. */
+    boolean isActive() {
+        return demand != null;
+    }
+
     /** Includes the model in the next report, and returns the current interval's counts. */
     ModelDemand.Builder markActive() {
         if (demand == null) {
@@ -277,6 +285,7 @@ public final class ModelStatistics {
         }
         return taken.setModel(model.name)
                 .setWaitingCount(model.getWaitingCount())
+                .setUnserved(!served.getAsBoolean())
                 .setBatchSize((float) model.getMeanBatchSize())
                 .setServiceNanos(model.cost.getMeanNanos());
     }

@@ -242,7 +242,8 @@ public final class Router<P> {
 
     /** Describes a model that is not in use. Any thread may call this. */
     public ModelSummary summarizeUnusedModel(ModelPolicy model) {
-        ModelStatistics statistics = new ModelStatistics(new ModelContext(context, model, () -> 0), _ -> {});
+        ModelStatistics statistics =
+                new ModelStatistics(new ModelContext(context, model, () -> 0), () -> true, _ -> {});
         statistics.updateDigests();
         return new ModelSummary(model.getName(), statistics, 0, 0, 0, 0, 0, 1);
     }

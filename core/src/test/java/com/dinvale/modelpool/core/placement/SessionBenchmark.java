@@ -69,8 +69,8 @@ final class SessionBenchmark {
     }
 
     public static void main(String[] arguments) {
-        SessionBenchmark benchmark =
-                new SessionBenchmark(Stream.of(arguments).mapToInt(Integer::parseInt).toArray());
+        SessionBenchmark benchmark = new SessionBenchmark(
+                Stream.of(arguments).mapToInt(Integer::parseInt).toArray());
         SimulatedPool pool = benchmark.pool;
         benchmark.runPhase("reserves", 10, benchmark::addReservedModels);
         benchmark.runPhase("quiet", 10, () -> {});

@@ -108,7 +108,8 @@ final class SimulatedGateway implements RouterHost<String> {
     @Override
     public void reportDemand(DemandReport report) {
         if (!leaderUnreachable) {
-            NodeMessage message = NodeMessage.newBuilder().setDemandReport(report).build();
+            NodeMessage message =
+                    NodeMessage.newBuilder().setDemandReport(report).build();
             pool.scheduler.schedule(LINK_NANOS, () -> pool.deliverMessage(id, message));
         }
     }

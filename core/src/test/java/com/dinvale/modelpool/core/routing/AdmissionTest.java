@@ -142,7 +142,14 @@ class AdmissionTest {
         pool.clock.advanceBy(MILLISECOND);
 
         assertThat(urgent.getStatus()).isEqualTo("MODEL_LOADING");
-        ModelDemand demand = gateway.reports.getFirst().getModels(0);
+        assertThat(gateway.reports.getFirst().getModelsList())
+                .containsExactly(ModelDemand.newBuilder()
+                        .setModel("model")
+                        .setWaitingCount(1)
+                        .setUnserved(true)
+                        .build());
+        pool.clock.advanceBy(50 * MILLISECOND);
+        ModelDemand demand = gateway.reports.get(1).getModels(0);
         assertThat(List.of(demand.getOfferedCount(), demand.getWaitingCount(), demand.getLoadingRefusalCount()))
                 .containsExactly(2, 1, 1);
         pool.clock.advanceBy(2 * SECOND);

@@ -60,7 +60,7 @@ final class CandidateScorer {
         }
         Replica existing = null;
 
-        for (Replica replica : occupancy.getReplicas()) {
+        for (Replica replica : occupancy.getReplicas(model.getName())) {
             if (replica.getModel() != model) {
                 continue;
             }
@@ -80,14 +80,15 @@ final class CandidateScorer {
                 existing = replica;
             }
         }
-        double cost = computeFitCost(state, request, occupancy);
-        if (Double.isInfinite(cost) || (existing == null && !mayLoad)) {
+        double cost = existing == null && !mayLoad ? Double.POSITIVE_INFINITY : computeSlotCost(request, occupancy);
+        if (Double.isInfinite(cost)) {
             return null;
         }
         // Less than a fetch, because a surge must not wait for one. DemandRules.localizeDemand corrects the rest later.
         cost += !request.isStandby() && zones.hasShare(occupancy.getWorker()) ? COSTS.zone() / 2 : 0;
         if (existing != null) {
             cost -= existing.isReady() ? COSTS.load() : 0;
+            cost -= hasStrandedSlots(state, request, occupancy) ? COSTS.strandedSlots() : 0;
             return new Candidate(occupancy, existing, List.of(), cost);
         }
         VictimSelector.Selection selection = victims.selectVictims(occupancy, suppliedSlots);
@@ -95,8 +96,14 @@ final class CandidateScorer {
             return null;
         }
         cost += COSTS.load() + selection.cost() + (holders.contains(occupancy.getWorker()) ? 0 : COSTS.fetch());
-        cost += request.isStandby() || occupancy.getWorker().hasSpareProcess() ? 0 : COSTS.processStart();
-        if (request.replicaClass() == ReplicaClass.ELASTIC && !hasStrandedSlots(state, request, occupancy)) {
+        boolean shared = model.sharesProcess(request.version(), occupancy.getWorker());
+        cost += request.isStandby() || shared || occupancy.getWorker().hasSpareProcess() ? 0 : COSTS.processStart();
+        // Otherwise all cold starts would go to the fullest workers, and displace one another there.
+        boolean packs =
+                !shared && (request.coldStart() == null || selection.replicas().isEmpty());
+        if (packs && hasStrandedSlots(state, request, occupancy)) {
+            cost -= COSTS.strandedSlots();
+        } else if (request.replicaClass() == ReplicaClass.ELASTIC) {
             // Demand that gets only part of a worker's slots needs further loads, each with its own victims.
             int slotCount = occupancy.getWorker().getSpec().getSlotCount();
             double usableSlots = Math.min(slotCount, model.getSlots().getRequiredSlots() - suppliedSlots);
@@ -107,6 +114,11 @@ final class CandidateScorer {
 
     /** Returns the part of the cost that depends on neither evictions nor the disk; infinite if no slot is usable. */
     static double computeFitCost(ClusterState state, ReplicaRequest request, Occupancy occupancy) {
+        return computeSlotCost(request, occupancy)
+                - (hasStrandedSlots(state, request, occupancy) ? COSTS.strandedSlots() : 0);
+    }
+
+    private static double computeSlotCost(ReplicaRequest request, Occupancy occupancy) {
         ModelState model = request.model();
         double availableSlots = occupancy.estimateSharedSlots(model);
         if (occupancy.getSharedSlots() <= 0
@@ -115,10 +127,8 @@ final class CandidateScorer {
         }
         double cost = COSTS.contention()
                 * (1 - availableSlots / occupancy.getWorker().getSpec().getSlotCount());
-        for (Replica other : occupancy.getReplicas()) {
-            cost += other.getModel() != model && takesPrecedence(other) ? COSTS.occupancy() : 0;
-        }
-        cost -= hasStrandedSlots(state, request, occupancy) ? COSTS.strandedSlots() : 0;
+        double otherCost = COSTS.occupancy() * occupancy.countOtherNeededReplicas(model);
+        cost += otherCost * COSTS.fetch() / (otherCost + COSTS.fetch() - COSTS.occupancy());
 
         // A critical standby replica is there to be promoted, which takes a whole slot.
         return cost + (model.isCritical() && occupancy.limitReserve(model, 1) < 1 ? COSTS.missingReserve() : 0);
@@ -130,11 +140,6 @@ final class CandidateScorer {
         return largest != null
                 && largest.getMemoryBytes() > request.version().getMemoryBytes()
                 && largest.getMemoryBytes() <= occupancy.getWorker().getSpec().getMemoryBytes()
-                && !occupancy.canFit(largest, other -> other.getModel() != request.model() && takesPrecedence(other));
-    }
-
-    /** Returns whether {@code other} would stay if there were memory for only it or the requested replica. */
-    private static boolean takesPrecedence(Replica other) {
-        return !other.isStandby();
+                && !occupancy.canFit(largest, other -> other.getModel() != request.model() && !other.isStandby());
     }
 }

@@ -1,104 +1,148 @@
 package com.dinvale.modelpool.core.placement.rules;
 
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 
-import com.dinvale.modelpool.api.proto.BlockedModel;
-import com.dinvale.modelpool.api.proto.BlockedModels;
-import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.core.placement.state.Action;
-import com.dinvale.modelpool.core.placement.state.ArtifactState;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.DemandEstimator;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.PendingCause;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
-import java.util.ArrayList;
+import com.dinvale.modelpool.core.placement.state.Shortfall;
+import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the models without a ready replica for which requests would wait until their deadline. */
+/**
+ * Loads one replica for each model whose requests no replica answers (journal/cold-starts.md). A model that must wait, for
+ * the load budget or for a victim, does so only if its turn is expected in time; otherwise its requests are refused at once.
+ *
+ * <p>An instance is one pass over such models, in the order of their turns.
+ */
 public final class ColdStartRules {
-    private ColdStartRules() {}
+    private final ClusterState state;
+    private final boolean discovering;
+    private int queuedCount;
+
+    /** The smallest request of this pass that waits. The same search for a larger one would end the same way. */
+    private @Nullable ReplicaRequest waitingRequest;
+
+    /** The expected time between two victims; 0 unless a model waits for one. */
+    private long victimGapNanos;
+
+    /** While {@code discovering}, workers with capacity or with the model's replicas may still be on their way. */
+    public ColdStartRules(ClusterState state, boolean discovering) {
+        this.state = state;
+        this.discovering = discovering;
+    }
+
+    /** Returns whether the model has no replica, and only its requests give it one. */
+    static boolean isCold(ClusterState state, ModelState model) {
+        return !model.isCritical()
+                && !model.isHeldCanary()
+                && model.getReserveReplicas() == 0
+                && state.getReplicas(model).isEmpty()
+                && state.getLateWorkers().getTotals(model).slotCount() == 0;
+    }
+
+    /** The model's demand and supply must be up to date. */
+    public static boolean needsReplica(ClusterState state, ModelState model) {
+        long nowNanos = state.getNanos();
+        if (isCold(state, model)) {
+            return DemandRules.canGrow(model, nowNanos);
+        }
+        // A stall that is shorter than a load is waited for.
+        long stallNanos = Math.max(LIVENESS.suspectNanos(), model.getLoadNanos());
+        if (model.getDemand().getUnservedNanos(nowNanos) < stallNanos
+                || model.isCritical()
+                || model.isHeldCanary()
+                || model.getSlots().getRate() == 0
+                || model.isSearchDelayed(Purpose.DEMAND, nowNanos)
+                || state.getReplicas(model).size() >= model.getMaxReplicas()
+                || state.isGatewayIsolated(model.getDemand().getUnservedGatewayId())) {
+            return false;
+        }
+        // If a second replica does not answer either, the fault is probably the gateway's.
+        List<Replica> others = state.selectReplicas(
+                model, replica -> replica.isInService() && replica.getWorker().isResponsive());
+        return others.isEmpty()
+                || (others.size() == 1
+                        && others.getFirst().isReady()
+                        && nowNanos - others.getFirst().getReadyNanos() >= stallNanos);
+    }
 
     /**
-     * Keeps the models that could not start in time from joining the queue for the load budget, so that their requests
-     * are refused at once and not at their deadline. {@code growingModels} are in the order in which they get the budget.
+     * Returns the load, if there is one, and then the outcome, which is {@link PendingCause#DEFERRED} while the model
+     * waits. It has done so since {@code sinceNanos}, and {@code admitted} says that an earlier pass has let it.
      */
-    public static List<Action> limitQueue(ClusterState state, List<ModelState> growingModels) {
-        List<Action> actions = new ArrayList<>();
-        long nowNanos = state.getNanos();
-        int queuedCount = 0;
-        for (ModelState model : growingModels) {
-            if (model.getPendingCause(Purpose.DEMAND) == PendingCause.DEFERRED
-                    && state.getReplicas(model).isEmpty()) {
-                // The wait is only an estimate. A busy model gets more of the slack, so that it is admitted to the
-                // queue.
-                boolean busy = model.getDemand().getRate(DemandEstimator.Rate.OFFERED, nowNanos) >= 1;
-                double share = busy ? LOADS.busyQueueSlackShare() : LOADS.queueSlackShare();
-                if (model.getPendingNanos(Purpose.DEMAND, nowNanos)
-                                <= nowNanos - state.getRound().startNanos()
-                        && state.estimateStartWaitNanos(queuedCount) > getSlackNanos(model) * share) {
-                    actions.add(new Action.SetPendingCause(model, Purpose.DEMAND, PendingCause.OVERLOADED));
-                } else {
-                    queuedCount++;
-                }
+    public List<Action> planModel(ModelState model, long sinceNanos, boolean admitted) {
+        long slackNanos = Math.max(0, model.getPolicy().getDeadlineNanos() - model.getLoadNanos());
+        long limitNanos = sinceNanos + (long) (slackNanos * LOADS.maxQueueSlackShare());
+        boolean mayWait = model.hasLightDemand() && state.getNanos() - limitNanos < 0;
+        ReplicaRequest request = createRequest(model, new ReplicaRequest.ColdStart(sinceNanos, limitNanos, !mayWait));
+        if (!mustWait(request)) {
+            WorkerSearch search = searchWorkers(request);
+            boolean stuck = search.getActions().isEmpty() && !search.isFailing() && !search.isDeferred();
+            boolean awaitsVictim = stuck
+                    && state.getNanos() - limitNanos < 0
+                    && search.getVictims().isVictimExpected();
+            if (awaitsVictim) {
+                victimGapNanos = (state.estimateLoadNanos(model) + LIVENESS.propagationNanos())
+                        / Math.max(1, search.getVictims().getFreshCount());
+            } else if (stuck && mayWait) {
+                search =
+                        searchWorkers(createRequest(model, new ReplicaRequest.ColdStart(sinceNanos, limitNanos, true)));
             }
-        }
-        return actions;
-    }
-
-    /** Returns for how long a request can wait before the model's load must start. */
-    private static long getSlackNanos(ModelState model) {
-        return Math.max(0, model.getPolicy().getDeadlineNanos() - model.getLoadNanos());
-    }
-
-    /** Returns whether the model's requests were admitted to wait for its first replica, and can wait longer. */
-    static boolean isQueued(ClusterState state, ModelState model) {
-        return state.getReplicas(model).isEmpty()
-                && model.getPendingCause(Purpose.DEMAND) == PendingCause.DEFERRED
-                && model.getPendingNanos(Purpose.DEMAND, state.getNanos())
-                        < getSlackNanos(model) * LOADS.maxQueueSlackShare();
-    }
-
-    /** Returns the models whose requests the gateways should refuse. */
-    public static BlockedModels listBlockedModels(ClusterState state) {
-        BlockedModels.Builder blocked = BlockedModels.newBuilder();
-        for (ModelState model : state.getDirtyModels()) {
-            BlockedModel.Cause cause = findCause(state, model);
-            if (cause != null) {
-                blocked.addModelsBuilder().setModel(model.getName()).setCause(cause);
+            boolean placed = !search.getActions().isEmpty();
+            if (placed || !(awaitsVictim || search.isDeferred() || (stuck && discovering))) {
+                return search.finishSearch(placed);
             }
+            waitingRequest = model.getPolicy().getWorkerSelectorCount() == 0 ? request : waitingRequest;
         }
-        return blocked.build();
+        // The wait is only an estimate. A busy model gets more of the slack, so that it is admitted to the queue.
+        boolean busy = model.getDemand().getRate(DemandEstimator.Rate.OFFERED, state.getNanos()) >= 1;
+        double share = busy ? LOADS.busyQueueSlackShare() : LOADS.queueSlackShare();
+        long waitNanos = Math.max(state.estimateStartWaitNanos(queuedCount), queuedCount * victimGapNanos);
+        boolean queued = admitted || discovering || waitNanos <= slackNanos * share;
+        queuedCount += queued ? 1 : 0;
+        return List.of(new Action.SetPendingCause(
+                model, Purpose.DEMAND, queued ? PendingCause.DEFERRED : PendingCause.OVERLOADED));
     }
 
-    private static BlockedModel.@Nullable Cause findCause(ClusterState state, ModelState model) {
-        long nowNanos = state.getNanos();
-        if (model.isHeldCanary()
-                || !model.getDemand().wasRequestedWithin(LOADS.failureExpiryNanos(), nowNanos)
-                || state.getReplicas(model).stream().anyMatch(replica -> replica.isReady() && replica.isInService())) {
-            return null;
-        }
-        ReplicaVersion version = model.getRollout().getSafeVersion();
-        if (state.countReplicas(model, Replica::isInService) > 0) {
-            ArtifactState artifacts = state.getArtifacts();
-            return artifacts.isStoreDown(nowNanos)
-                            && artifacts.getHolders(version.getDigest()).isEmpty()
-                    ? BlockedModel.Cause.STORE_DOWN
-                    : model.getBackoffs().isFailing(version, nowNanos) ? BlockedModel.Cause.LOADS_FAIL : null;
-        }
-        if (model.getBackoffs().isDelayed(version, nowNanos)) {
-            return BlockedModel.Cause.LOADS_FAIL;
-        }
-        // An older outcome says little, so the next request waits for a new search.
-        return !model.isSearchDelayed(Purpose.DEMAND, nowNanos)
-                ? null
-                : switch (model.getPendingCause(Purpose.DEMAND)) {
-                    case NONE, DEFERRED -> null;
-                    case OVERLOADED -> BlockedModel.Cause.TOO_MANY_LOADS;
-                    case FAILING -> BlockedModel.Cause.LOADS_FAIL;
-                    case NO_CAPACITY -> BlockedModel.Cause.NO_CAPACITY;
-                };
+    private static ReplicaRequest createRequest(ModelState model, ReplicaRequest.ColdStart coldStart) {
+        return new ReplicaRequest(
+                model, model.getRollout().getSafeVersion(), ReplicaClass.ELASTIC, Purpose.DEMAND, coldStart);
+    }
+
+    private boolean mustWait(ReplicaRequest request) {
+        return waitingRequest != null
+                && request.version().getMemoryBytes()
+                        >= waitingRequest.version().getMemoryBytes()
+                && request.version()
+                        .getRuntime()
+                        .equals(waitingRequest.version().getRuntime())
+                && (request.model().hasLightDemand() || !waitingRequest.model().hasLightDemand())
+                && (victimGapNanos == 0
+                        || !Objects.requireNonNull(request.coldStart()).evictsBusyReplicas());
+    }
+
+    private WorkerSearch searchWorkers(ReplicaRequest request) {
+        ModelState model = request.model();
+        String gatewayId = model.getDemand().getUnservedGatewayId();
+        Predicate<WorkerState> eligible = isCold(state, model)
+                ? _ -> true
+                : worker -> worker.isReachableFrom(gatewayId)
+                        && state.getOccupancy(worker)
+                                .getReplicas(model.getName())
+                                .isEmpty();
+        int loadLimit = Math.min(1, model.getMaxReplicas());
+        WorkerSearch search = new WorkerSearch(state, request, loadLimit, eligible);
+        search.placeReplicas(new Shortfall(1, 0), 1);
+        return search;
     }
 }

@@ -29,17 +29,15 @@ import java.util.function.ToDoubleFunction;
 
 /** Matches elastic replicas to demand: out at once, in slowly. It also replaces unpinned replicas that must go. */
 public final class DemandRules {
-    private DemandRules() {}
+    /** The rules that precede the estimate of the supply, in order. */
+    public static final List<Rule> REPLACEMENT_RULES = List.of(
+            DemandRules::loadCanary,
+            DemandRules::evictExcess,
+            DemandRules::retireObsolete,
+            DemandRules::replaceRetiring,
+            DemandRules::loadForCutOffGateway);
 
-    /** Returns the rules that precede the estimate of the supply, in order. {@code demandUnknown} is as in {@link #scaleIn}. */
-    public static List<Rule> listReplacementRules(boolean demandUnknown) {
-        return List.of(
-                DemandRules::loadCanary,
-                DemandRules::evictExcess,
-                (state, model) -> retireObsolete(state, model, demandUnknown),
-                (state, model) -> demandUnknown ? replaceRetiring(state, model) : List.of(),
-                DemandRules::loadForCutOffGateway);
-    }
+    private DemandRules() {}
 
     /** Returns whether the model lacks slots, and may search for more replicas now. */
     public static boolean canGrow(ModelState model, long nowNanos) {
@@ -49,7 +47,7 @@ public final class DemandRules {
                 && !model.isDemandRefused(nowNanos);
     }
 
-    /** Returns the models that can grow, by priority and then by need. */
+    /** Returns the models that can grow, by priority and then by need. {@link ColdStartRules} loads first replicas. */
     public static List<ModelState> listGrowingModels(ClusterState state) {
         long nowNanos = state.getNanos();
         // A model that lacks slots for many requests a second goes first, because each of its loads serves them all.
@@ -58,15 +56,10 @@ public final class DemandRules {
             double rate = slots.getRate() * (1 - slots.getSuppliedSlots() / slots.getRequiredSlots());
             return rate < DEMAND.urgentRate() ? 0 : rate;
         };
-        // Then come models without a replica, in the order of their arrival, so that none waits longer than predicted.
-        ToDoubleFunction<ModelState> need = model -> !state.getReplicas(model).isEmpty()
-                ? model.computePressure(
-                        model.getSlots().getBusySlots(), model.getSlots().getSuppliedSlots())
-                : model.getPendingCause(Purpose.DEMAND) == PendingCause.DEFERRED
-                        ? (double) model.getPendingNanos(Purpose.DEMAND, nowNanos)
-                        : 0;
+        ToDoubleFunction<ModelState> need = model -> model.computePressure(
+                model.getSlots().getBusySlots(), model.getSlots().getSuppliedSlots());
         return state.getDirtyModels().stream()
-                .filter(model -> canGrow(model, nowNanos))
+                .filter(model -> canGrow(model, nowNanos) && !ColdStartRules.isCold(state, model))
                 .sorted(Comparator.comparingInt(ModelState::getPriorityRank)
                         .thenComparingDouble(unservedRate)
                         .thenComparing(model -> state.getReplicas(model).isEmpty())
@@ -89,10 +82,7 @@ public final class DemandRules {
             search = new WorkerSearch(state, request, loadLimit, createCpuFilter(state, model));
             covered = search.placeReplicas(shortfall, Integer.MAX_VALUE).isCovered();
         }
-        // A queued model at the head of the queue stays there until a replica can be evicted.
-        return search.getActions().isEmpty() && !search.isFailing() && ColdStartRules.isQueued(state, model)
-                ? List.of()
-                : search.finishSearch(covered);
+        return search.finishSearch(covered);
     }
 
     /** Once the demand is covered, gives each zone the slots for its own requests, from spare capacity only. */
@@ -144,17 +134,14 @@ public final class DemandRules {
                 || (!worker.isShortOfCpu() && majorities.getOrDefault(worker.getMachineId(), 0) <= 0);
     }
 
-    /**
-     * Demotes the replicas that the recent peak did not need. They stay loaded until they are displaced.
-     * {@code demandUnknown} says that a gateway may be using them without reporting it.
-     */
-    public static List<Action> scaleIn(ClusterState state, ModelState model, boolean demandUnknown) {
+    /** Demotes the replicas that the recent peak did not need. They stay loaded until they are displaced. */
+    public static List<Action> scaleIn(ClusterState state, ModelState model) {
         SlotEstimate estimate = model.getSlots();
         if (estimate.isBelowTarget()) {
             return List.of();
         }
         List<Action> actions = new ArrayList<>(WorkerSearch.clearPendingCause(model, Purpose.DEMAND));
-        if (demandUnknown || state.getLateWorkers().getTotals(model).slotCount() > 0) {
+        if (state.isDemandUnknown() || state.getLateWorkers().getTotals(model).slotCount() > 0) {
             return actions;
         }
         double retainedSlots = DEMAND.scaleMargin() * estimate.getPeakRequiredSlots();
@@ -225,8 +212,11 @@ public final class DemandRules {
         return List.of();
     }
 
-    /** Loads one successor for each retiring replica, because the reported demand may ask for fewer than are in use. */
+    /** While the reported demand may ask for fewer replicas than are in use, loads one successor for each retiring one. */
     private static List<Action> replaceRetiring(ClusterState state, ModelState model) {
+        if (!state.isDemandUnknown()) {
+            return List.of();
+        }
         long nowNanos = state.getNanos();
         LongSummaryStatistics retiring =
                 state.selectReplicas(model, replica -> replica.isRetiring() && !replica.isPinned()).stream()
@@ -269,7 +259,8 @@ public final class DemandRules {
     }
 
     /** Replaces unpinned replicas that are outdated or on a worker that they must leave. */
-    private static List<Action> retireObsolete(ClusterState state, ModelState model, boolean demandUnknown) {
+    private static List<Action> retireObsolete(ClusterState state, ModelState model) {
+        boolean demandUnknown = state.isDemandUnknown();
         Rollout.Phase phase = model.getRollout().getPhase();
         List<Replica> obsolete = state.selectReplicas(
                 model,

@@ -20,24 +20,32 @@ import org.jspecify.annotations.Nullable;
  * The one limit on loads: a machine runs a few process starts or prefetches per CPU. A load counts only those of its own or
  * a higher rank, so it never waits for a lower one. A load counts until its victims have exited and its process has started,
  * which a spare one has. From then on only prefetches wait for it, however long its model takes to load
- * (journal/load-budget.md).
+ * (journal/load-budget.md). Loads for single requests rank below those of a surge, but keep a part of the budget.
  */
 public final class LoadBudget {
     /** From lowest to highest. */
     public enum Rank {
         PREFETCH,
         STANDBY,
+        LIGHT,
         NORMAL,
         CRITICAL;
 
         public static Rank of(ModelState model, ReplicaClass replicaClass) {
-            return replicaClass == ReplicaClass.STANDBY ? STANDBY : model.isCritical() ? CRITICAL : NORMAL;
+            if (replicaClass == ReplicaClass.STANDBY) {
+                return STANDBY;
+            }
+            boolean light = replicaClass == ReplicaClass.ELASTIC && model.hasLightDemand();
+            return model.isCritical() ? CRITICAL : light ? LIGHT : NORMAL;
         }
     }
 
     private final ClusterState state;
     private final Rank rank;
     private final Map<String, Integer> countsByMachine = new HashMap<>();
+    /** The part of those units that has exactly this rank. */
+    private final Map<String, Integer> ownCountsByMachine = new HashMap<>();
+
     private final Set<WorkerState> chargedWorkers = new HashSet<>();
     /** The machines that start no prefetch beyond their guaranteed ones; empty for the other ranks. */
     private final Set<String> loadingMachineIds = new HashSet<>();
@@ -58,7 +66,7 @@ public final class LoadBudget {
         checkedMachineId = uncheckedMachineIds.hasNext() ? uncheckedMachineIds.next() : null;
     }
 
-    /** Returns the units that the machine uses. A unit is the CPU time of one prefetch. */
+    /** Returns the units that the machine uses. A unit is the CPU time of one prefetch, or of a load into a shared process. */
     private int getUnits(String machineId) {
         return countsByMachine.computeIfAbsent(machineId, _ -> {
             int count = 0;
@@ -73,12 +81,17 @@ public final class LoadBudget {
         long nowNanos = state.getNanos();
         WorkerState worker = occupancy.getWorker();
         int count = rank == Rank.PREFETCH && state.getArtifacts().findPrefetch(worker, nowNanos) != null ? 1 : 0;
-        transferCountsByMachine.merge(worker.getMachineId(), count, Integer::sum);
-        for (Replica replica : occupancy.getReplicas()) {
-            if (Rank.of(replica.getModel(), replica.getReplicaClass()).compareTo(rank) >= 0
+        if (count > 0) {
+            transferCountsByMachine.merge(worker.getMachineId(), count, Integer::sum);
+        }
+        for (Replica replica : occupancy.getLoadingReplicas()) {
+            Rank other = Rank.of(replica.getModel(), replica.getReplicaClass());
+            if (other.compareTo(rank) >= 0
                     && nowNanos - replica.getCreatedNanos() < LOADS.startTimeoutNanos()
                     && state.getStartingReplicas().contains(replica)) {
-                count += LOADS.prefetchesPerStart();
+                int unitCount = replica.isShared() ? 1 : LOADS.prefetchesPerStart();
+                count += unitCount;
+                ownCountsByMachine.merge(worker.getMachineId(), other == rank ? unitCount : 0, Integer::sum);
             }
             if (rank == Rank.PREFETCH && isUrgentLoad(replica, nowNanos)) {
                 loadingMachineIds.add(worker.getMachineId());
@@ -113,19 +126,26 @@ public final class LoadBudget {
 
     private boolean isFull(String machineId) {
         Iterator<Occupancy> members = state.getMachineOccupancies(machineId).iterator();
-        return !members.hasNext()
-                || getUnits(machineId) >= getLimit(members.next().getWorker());
+        return !members.hasNext() || !isWithinLimit(members.next().getWorker());
+    }
+
+    private boolean isWithinLimit(WorkerState worker) {
+        String machineId = worker.getMachineId();
+        return getUnits(machineId) < getLimit(worker)
+                || (rank == Rank.LIGHT
+                        && ownCountsByMachine.getOrDefault(machineId, 0) < LOADS.lightBudgetShare() * getLimit(worker));
     }
 
     /** Standby replicas and prefetches also wait until the worker's link is free of other loads, and it has CPU time to spare. */
     public boolean allowsLoad(Occupancy occupancy) {
         WorkerState worker = occupancy.getWorker();
-        boolean withinLimit = getUnits(worker.getMachineId()) < getLimit(worker);
-        if (rank.compareTo(Rank.NORMAL) >= 0) {
+        boolean withinLimit = isWithinLimit(worker);
+        if (rank.compareTo(Rank.LIGHT) >= 0) {
             return withinLimit;
         }
         return !chargedWorkers.contains(worker)
-                && !occupancy.hasReplica(replica -> replica.getState() == ReplicaState.FETCHING)
+                && occupancy.getLoadingReplicas().stream()
+                        .noneMatch(replica -> replica.getState() == ReplicaState.FETCHING)
                 && ((withinLimit && !worker.isShortOfCpu() && !loadingMachineIds.contains(worker.getMachineId()))
                         || isGuaranteedPrefetch(worker.getMachineId()));
     }
@@ -145,6 +165,7 @@ public final class LoadBudget {
     public void chargeLoad(WorkerState worker) {
         int unitCount = rank == Rank.PREFETCH ? 1 : LOADS.prefetchesPerStart();
         countsByMachine.put(worker.getMachineId(), getUnits(worker.getMachineId()) + unitCount);
+        ownCountsByMachine.merge(worker.getMachineId(), unitCount, Integer::sum);
         chargedWorkers.add(worker);
         transferCountsByMachine.merge(worker.getMachineId(), 1, Integer::sum);
     }

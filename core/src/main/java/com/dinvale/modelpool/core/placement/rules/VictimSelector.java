@@ -2,22 +2,28 @@ package com.dinvale.modelpool.core.placement.rules;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.COSTS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.RESIDENCY;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
-import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.DemandEstimator;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Occupancy;
 import com.dinvale.modelpool.core.placement.state.Replica;
+import com.dinvale.modelpool.core.placement.state.ReuseHistory;
 import com.dinvale.modelpool.core.placement.state.SlotEstimate;
+import com.dinvale.modelpool.core.policy.Footprint;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the replicas to evict for the loads of one search. It never chooses a pinned one. */
@@ -25,7 +31,24 @@ public final class VictimSelector {
     /** The replicas to evict, and the cost of losing them. */
     public record Selection(List<Replica> replicas, double cost) {}
 
-    private record Victim(Replica replica, double cost) {}
+    /** From the first to be evicted to the last. */
+    private enum Kind {
+        STANDBY,
+        /** The only replica of a model whose session has ended. */
+        IDLE,
+        /** The only replica of a model that has few requests, compared with the requesting one. */
+        RARE,
+        BUSY
+    }
+
+    /** {@code value} is the load time per second that the replica saves, or the cost of a busy one. {@code rank} orders one kind. */
+    private record Victim(Replica replica, Kind kind, double value, double rank) {}
+
+    /** Costs follow the logarithm of a value over this many doublings, up to a value of 1. */
+    private static final double VALUE_DOUBLING_COUNT = 20;
+
+    private static final Comparator<Victim> EVICTION_ORDER =
+            Comparator.comparing(Victim::kind).thenComparingDouble(Victim::rank);
 
     private final ClusterState state;
     private final ReplicaRequest request;
@@ -35,10 +58,28 @@ public final class VictimSelector {
 
     private final Map<ModelState, Integer> standbyCounts = new HashMap<>();
 
+    /** The most recent requests of a model that counts as rare beside the requesting one. */
+    private final double maxRareCount;
+
+    private int freshCount;
+    private boolean idleExpected;
+
     public VictimSelector(ClusterState state, ReplicaRequest request) {
         this.state = state;
         this.request = request;
         nowNanos = state.getNanos();
+        maxRareCount =
+                RESIDENCY.hysteresis() * Math.max(1, request.model().getDemand().countRecentRequests(nowNanos));
+    }
+
+    /** Returns how many of the replicas so far can be evicted once they have answered the requests that loaded them. */
+    int getFreshCount() {
+        return freshCount;
+    }
+
+    /** Returns whether a replica so far may become evictable while the requests of a cold start can wait. */
+    boolean isVictimExpected() {
+        return freshCount > 0 || idleExpected;
     }
 
     /** Returns the eviction of {@code victim} for a replica of {@code model}. */
@@ -71,51 +112,43 @@ public final class VictimSelector {
     /** Also leaves capacity for {@code bookedLoads}, which the worker has yet to be assigned. */
     public @Nullable Selection selectVictims(
             Occupancy occupancy, double suppliedSlots, List<ReplicaVersion> bookedLoads) {
-        WorkerSpec spec = occupancy.getWorker().getSpec();
-        long missingBytes = request.version().getMemoryBytes() - spec.getMemoryBytes();
-        int missingCount = 1 + bookedLoads.size() - spec.getMaxModels();
+        Footprint excess =
+                occupancy.computeExcess().plus(request.model().getFootprint(request.version(), occupancy.getWorker()));
         for (ReplicaVersion booked : bookedLoads) {
-            missingBytes += booked.getMemoryBytes();
+            excess = excess.plus(Footprint.ofReplica(booked.getMemoryBytes(), false));
         }
-
         Replica conflict = occupancy.findConflict(request.model().getName(), request.version());
-        if (conflict != null && (conflict.getModel() != request.model() || !isEvictable(conflict))) {
+        if (conflict != null && (conflict.getModel() != request.model() || classifyVictim(conflict) == null)) {
             return null;
         }
-        for (Replica replica : occupancy.getReplicas()) {
-            missingBytes += replica == conflict ? 0 : replica.getMemoryBytes();
-            missingCount += replica == conflict ? 0 : 1;
-        }
-        List<Victim> victims = new ArrayList<>(0);
         List<Replica> selected = new ArrayList<>(conflict == null ? List.of() : List.of(conflict));
-        if (missingBytes > 0 || missingCount > 0 || !fitsCache(occupancy, selected, null)) {
-            for (Replica replica : occupancy.getReplicas()) {
-                if (replica != conflict && isEvictable(replica)) {
-                    victims.add(new Victim(replica, computeCost(replica)));
-                    missingBytes -= replica.getMemoryBytes();
-                    missingCount--;
-                }
-            }
+        excess = conflict == null ? excess : excess.minus(conflict.getFootprint());
+        if (!excess.isPositive() && fitsCache(occupancy, selected, null)) {
+            return new Selection(selected, 0);
         }
-        victims.sort(Comparator.comparingDouble(victim -> -victim.cost()));
-        victims.forEach(victim -> selected.add(victim.replica()));
-        if (missingBytes > 0 || missingCount > 0 || !fitsCache(occupancy, selected, null)) {
-            return null;
+        PriorityQueue<Victim> candidates = listCandidates(occupancy, conflict, excess);
+        List<Victim> victims = new ArrayList<>();
+        while (excess.isPositive() || !fitsCache(occupancy, selected, null)) {
+            Victim victim = candidates.poll();
+            if (victim == null) {
+                return null;
+            }
+            victims.add(victim);
+            selected.add(victim.replica());
+            excess = excess.minus(victim.replica().getFootprint());
         }
         // Keep the most valuable replicas that still fit.
         double cost = 0;
         double pressure = 0;
-        for (Victim victim : victims) {
+        for (Victim victim : victims.reversed()) {
             Replica replica = victim.replica();
-            if (missingCount < 0
-                    && missingBytes + replica.getMemoryBytes() <= 0
-                    && fitsCache(occupancy, selected, replica)) {
+            Footprint withReplica = excess.plus(replica.getFootprint());
+            if (!withReplica.isPositive() && fitsCache(occupancy, selected, replica)) {
                 selected.remove(replica);
-                missingCount++;
-                missingBytes += replica.getMemoryBytes();
+                excess = withReplica;
             } else {
-                cost += victim.cost();
-                pressure += replica.isStandby() || hasSameName(replica) || yieldsToFirstReplica(replica)
+                cost += computeCost(victim);
+                pressure += victim.kind() != Kind.BUSY || hasSameName(replica) || yieldsToFirstReplica(replica)
                         ? 0
                         : computePressureAfterEviction(replica.getModel());
             }
@@ -126,6 +159,36 @@ public final class VictimSelector {
                 || model.computePressure(model.getSlots().getBusySlots(), suppliedSlots)
                         > RESIDENCY.hysteresis() * pressure;
         return justified ? new Selection(selected, cost) : null;
+    }
+
+    /** Returns the evictable replicas that reduce {@code excess}, or a sample of the standby ones among them that covers it. */
+    private PriorityQueue<Victim> listCandidates(Occupancy occupancy, @Nullable Replica conflict, Footprint excess) {
+        PriorityQueue<Victim> candidates = new PriorityQueue<>(EVICTION_ORDER);
+        List<Replica> replicas = occupancy.getReplicas();
+        boolean cacheLimited = occupancy.getWorker().getSpec().getMaxArtifactBytes() > 0;
+        Footprint uncovered = excess;
+        int standbyCount = 0;
+        int offset = request.model().getName().hashCode();
+        for (int index = 0; index < replicas.size(); index++) {
+            Replica replica = WorkerSampler.selectScattered(replicas, offset, index);
+            boolean useful = cacheLimited
+                    || excess.memoryBytes() > 0
+                    || (replica.isShared() ? excess.sharedCount() : excess.processCount()) > 0;
+            Kind kind = replica == conflict || !useful ? null : classifyVictim(replica);
+            if (kind == null) {
+                continue;
+            }
+            double value = kind == Kind.BUSY ? computeBusyCost(replica) : estimateValue(replica.getModel());
+            boolean bySize = kind != Kind.BUSY && excess.memoryBytes() > 0;
+            candidates.add(new Victim(replica, kind, value, bySize ? value / replica.getMemoryBytes() : value));
+            if (kind == Kind.STANDBY && !cacheLimited) {
+                uncovered = uncovered.minus(replica.getFootprint());
+                if (++standbyCount >= WORK.victimSampleSize() && !uncovered.isPositive()) {
+                    break;
+                }
+            }
+        }
+        return candidates;
     }
 
     /** Returns whether the requested artifact fits once all of {@code victims} but {@code retained} are evicted. */
@@ -153,11 +216,65 @@ public final class VictimSelector {
         return replica.getModel().getName().equals(request.model().getName());
     }
 
+    /** Returns null if the replica must stay. */
+    private @Nullable Kind classifyVictim(Replica replica) {
+        if (replica.isProtected()) {
+            return null;
+        }
+        if (replica.isStandby()) {
+            return isEvictable(replica) ? Kind.STANDBY : null;
+        }
+        Kind kind = request.isOptional() || hasSameName(replica) ? null : classifyElastic(replica);
+        boolean evictsBusy = request.coldStart() == null || request.coldStart().evictsBusyReplicas();
+        return kind == null && (evictsBusy || hasSameName(replica)) && isEvictable(replica) ? Kind.BUSY : kind;
+    }
+
+    /** Returns null unless the replica is idle or rare. It notes one that will be so in time for a cold start. */
+    private @Nullable Kind classifyElastic(Replica replica) {
+        ModelState model = replica.getModel();
+        if (model.isCritical()
+                || model.isHeldCanary()
+                || state.isDemandUnknown()
+                || model.getRollout().isReplacing()
+                || model.getRollout().needsStableReplica()
+                || state.getReplicas(model).size() > 1) {
+            return null;
+        }
+        ReuseHistory reuse = model.getDemand().getReuse();
+        long readyAgeNanos = replica.isReady() ? nowNanos - replica.getReadyNanos() : 0;
+        long silentNanos = Math.min(readyAgeNanos, nowNanos - reuse.getLastRequestNanos());
+        // By then the gateways have sent the requests that waited for the load, and would have reported further ones.
+        long quietNanos = LIVENESS.propagationNanos() + model.getSlots().getServiceNanos();
+        long idleNanos = Math.max(quietNanos, reuse.getSessionTimeoutNanos());
+        if (silentNanos >= idleNanos) {
+            return Kind.IDLE;
+        }
+        double requestCount = model.getDemand().countRecentRequests(nowNanos);
+        if (requestCount <= RESIDENCY.hysteresis() && !request.model().hasLightDemand()) {
+            return Kind.RARE;
+        }
+        ReplicaRequest.ColdStart coldStart = request.coldStart();
+        if (coldStart == null) {
+            return null;
+        }
+        boolean rare = requestCount <= maxRareCount
+                && model.getPriorityRank() <= request.model().getPriorityRank();
+        // Models that would each miss a request during their own reload gain nothing by taking turns.
+        boolean yields = rare
+                && model.getDemand().getRate(DemandEstimator.Rate.OFFERED, nowNanos) * state.estimateLoadNanos(model)
+                        < SECOND;
+        if (yields && silentNanos >= quietNanos) {
+            return Kind.RARE;
+        }
+        freshCount += (yields || requestCount <= RESIDENCY.hysteresis()) && readyAgeNanos < 2 * quietNanos ? 1 : 0;
+        idleExpected |= replica.isReady()
+                && reuse.getLastRequestNanos() - coldStart.sinceNanos() < DEMAND.windowNanos()
+                && (yields ? quietNanos : idleNanos) - silentNanos <= coldStart.limitNanos() - nowNanos;
+        return null;
+    }
+
     private boolean isEvictable(Replica replica) {
         ModelState model = replica.getModel();
-        if (replica.isProtected()) {
-            return false;
-        }
         if (hasSameName(replica) && request.isCanary() && replica.isInService() && !model.isHeldCanary()) {
             // A held canary is extra, so it takes only spare replicas. No canary takes the last one.
             return (replica.isStandby() || !request.model().isHeldCanary())
@@ -205,15 +322,29 @@ public final class VictimSelector {
     }
 
     /** The cost rises with the requests that would miss the replica. */
-    private double computeCost(Replica replica) {
+    private double computeBusyCost(Replica replica) {
         ModelState model = replica.getModel();
-        int count = countReplicas(model);
-        if (!replica.isStandby()) {
-            double slots = model.getSlots().getMeanReplicaSlots();
-            double missedSlots = Math.clamp(model.getSlots().getRequiredSlots() - slots * (count - 1), 0, slots);
-            return COSTS.elasticVictim() + COSTS.missedSlot() * (1 + model.getPriorityRank()) * missedSlots;
-        }
-        double requestCount = model.getDemand().countRecentRequests(nowNanos);
-        return count > 1 ? 0 : COSTS.popularVictim() * requestCount / (DEMAND.popularRequestCount() + requestCount);
+        double slots = model.getSlots().getMeanReplicaSlots();
+        double missedSlots =
+                Math.clamp(model.getSlots().getRequiredSlots() - slots * (countReplicas(model) - 1), 0, slots);
+        return COSTS.elasticVictim() + COSTS.missedSlot() * (1 + model.getPriorityRank()) * missedSlots;
+    }
+
+    private double estimateValue(ModelState model) {
+        return countReplicas(model) > 1
+                ? 0
+                : model.getDemand().getReuse().estimateReuseRate(nowNanos)
+                        * (state.estimateLoadNanos(model) + RESIDENCY.missNanos())
+                        / SECOND;
+    }
+
+    private static double computeCost(Victim victim) {
+        double share = Math.clamp(1 + StrictMath.log(victim.value()) / StrictMath.log(2) / VALUE_DOUBLING_COUNT, 0, 1);
+        return switch (victim.kind()) {
+            case STANDBY -> COSTS.popularVictim() * share;
+            case IDLE -> COSTS.popularVictim() + (COSTS.elasticVictim() - COSTS.popularVictim()) * share;
+            case RARE -> COSTS.elasticVictim();
+            case BUSY -> victim.value();
+        };
     }
 }

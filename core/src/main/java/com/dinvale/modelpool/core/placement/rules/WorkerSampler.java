@@ -14,6 +14,8 @@ import java.util.function.Predicate;
 
 /** Selects the workers among which a search for loads chooses, so that its cost does not grow with the pool. */
 public final class WorkerSampler {
+    private static final long PRIME_STRIDE = 1_000_003;
+
     private WorkerSampler() {}
 
     /**
@@ -36,10 +38,14 @@ public final class WorkerSampler {
         List<Occupancy> all = state.getOccupancies();
         long offset = model.getName().hashCode() + (long) state.getRound().index() * WORK.sampleSize();
         for (int index = 0; count < 2 * sampleSize && index < all.size(); index++) {
-            WorkerState worker =
-                    all.get(Math.floorMod(offset + index, all.size())).getWorker();
+            WorkerState worker = selectScattered(all, offset, index).getWorker();
             count += !holders.contains(worker) && collector.test(worker) ? 1 : 0;
         }
         state.chargeSearch(state.getNanos() - beginNanos);
+    }
+
+    /** Returns each of {@code items} for one {@code index} below their number. Neighbours, which are often alike, are far apart. */
+    static <T> T selectScattered(List<T> items, long offset, int index) {
+        return items.get(Math.floorMod(offset + index * PRIME_STRIDE, items.size()));
     }
 }

@@ -39,6 +39,8 @@ final class WorkerSearch {
     private double suppliedSlots;
     private boolean deferred;
     private boolean failing;
+    /** A worker was not considered for lack of budget. */
+    private boolean budgetLimited;
 
     /** At most {@code loadLimit} of the replicas are loads; the others exist, and are raised to the requested class. */
     WorkerSearch(ClusterState state, ReplicaRequest request, int loadLimit) {
@@ -76,14 +78,30 @@ final class WorkerSearch {
         if (remainingLoadCount > 0 && isBudgetSpent()) {
             deferred = true;
         } else if (remainingLoadCount > 0) {
-            // The sample has two workers for each load that a surge may need in this round.
-            double missingSlots = model.getSlots().getRequiredSlots() - suppliedSlots;
-            int sampleSize = Math.max(WORK.sampleSize(), 2 * (int) Math.min(remainingRoundCount, missingSlots));
-            WorkerSampler.sampleWorkers(state, model, request.version(), sampleSize, this::addLoadCandidate);
+            WorkerSampler.sampleWorkers(state, model, request.version(), computeSampleSize(), this::addLoadCandidate);
         }
     }
 
+    private int computeSampleSize() {
+        if (request.coldStart() != null) {
+            // Hundreds of these searches run each second, and their time follows the replicas that they compare.
+            // A worker itself takes as long as four of them.
+            int meanCount =
+                    state.getReplicaCount() / Math.max(1, state.getOccupancies().size());
+            return WORK.sampleSize() / 2 / (4 + Math.min(meanCount, WORK.victimSampleSize()));
+        }
+        // The sample has two workers for each load that a surge may need in this round.
+        double missingSlots = model.getSlots().getRequiredSlots() - suppliedSlots;
+        return Math.max(WORK.sampleSize(), 2 * (int) Math.min(remainingRoundCount, missingSlots));
+    }
+
     private boolean addLoadCandidate(WorkerState worker) {
+        if (request.coldStart() != null
+                && worker.isSchedulable()
+                && !Objects.requireNonNull(budget).allowsLoad(state.getOccupancy(worker))) {
+            budgetLimited = true;
+            return false;
+        }
         CandidateScorer.Candidate candidate = scorer.evaluateWorker(state.getOccupancy(worker), true, suppliedSlots);
         if (candidate == null || candidate.existing() != null) {
             return false;
@@ -137,6 +155,7 @@ final class WorkerSearch {
                 return current;
             }
         }
+        deferred |= budgetLimited;
         return null;
     }
 
@@ -169,6 +188,15 @@ final class WorkerSearch {
 
     boolean isFailing() {
         return failing;
+    }
+
+    /** Returns whether a load waits for the budget. */
+    boolean isDeferred() {
+        return deferred;
+    }
+
+    VictimSelector getVictims() {
+        return victims;
     }
 
     List<Action> getActions() {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The workers, models and replicas. Only this package changes them; the planning rules read them. */
 public final class ClusterState {
     private final Scheduler scheduler;
+    private final long termStartNanos;
     private final ArtifactState artifacts = new ArtifactState();
     private final LateWorkers lateWorkers = new LateWorkers();
     private final Map<String, Occupancy> occupanciesById = new HashMap<>();
@@ -38,15 +39,42 @@ public final class ClusterState {
     private PolicySnapshot policy = PolicySnapshot.NONE;
 
     private Set<String> isolatedGateways = Set.of();
+    private boolean demandUnknown;
+    private int replicaCount;
+    private long endedStartCount;
     private long changedNanos;
     private long meanStartNanos;
+    private long meanLoadNanos;
     private Round round = Round.NONE;
     private int remainingLoadCount;
     private long searchNanos;
 
     public ClusterState(Scheduler scheduler) {
         this.scheduler = scheduler;
-        changedNanos = scheduler.getNanos();
+        termStartNanos = scheduler.getNanos();
+        changedNanos = termStartNanos;
+    }
+
+    long getTermStartNanos() {
+        return termStartNanos;
+    }
+
+    /** Returns whether a gateway may be serving without reporting to this leader. */
+    public boolean isDemandUnknown() {
+        return demandUnknown;
+    }
+
+    void setDemandUnknown(boolean unknown) {
+        demandUnknown = unknown;
+    }
+
+    public int getReplicaCount() {
+        return replicaCount;
+    }
+
+    /** Returns how many loads have released their part of the load budget in this term. */
+    public long getEndedStartCount() {
+        return endedStartCount;
     }
 
     public long getNanos() {
@@ -186,7 +214,9 @@ public final class ClusterState {
     /** Returns the pinned replica of the same model, with another digest, on the same worker. */
     public @Nullable Replica findPinnedSibling(Replica replica) {
         return getOccupancy(replica.getWorker())
-                .findReplica(other -> other != replica && other.getModel() == replica.getModel() && other.isPinned());
+                .findReplica(
+                        replica.getModel().getName(),
+                        other -> other != replica && other.getModel() == replica.getModel() && other.isPinned());
     }
 
     /** Returns whether the replica must move: it retires, its worker is impaired, or it is misplaced. */
@@ -239,6 +269,11 @@ public final class ClusterState {
         return count
                 * Math.max(meanStartNanos, oldestNanos < LOADS.startTimeoutNanos() ? oldestNanos : 0)
                 / Math.max(1, round.totalBudget());
+    }
+
+    /** Returns the model's load time; if it has never loaded, that of the recent loads for single requests. */
+    public long estimateLoadNanos(ModelState model) {
+        return model.getLoadNanos() > 0 ? model.getLoadNanos() : meanLoadNanos;
     }
 
     /** Returns when a replica was last added, removed or became ready, or a worker or the policy changed. */
@@ -356,11 +391,15 @@ public final class ClusterState {
         replicasByModel
                 .computeIfAbsent(replica.getModel(), _ -> new ArrayList<>())
                 .add(replica);
-        markChanged(replica.getWorker());
+        replicaCount++;
+        changedNanos = getNanos();
+        markChanged(replica, replica.isPinned());
     }
 
     void detachReplica(Replica replica) {
-        markChanged(replica.getWorker());
+        replicaCount--;
+        changedNanos = getNanos();
+        markChanged(replica, replica.isPinned());
         getOccupancy(replica.getWorker()).removeReplica(replica);
         Objects.requireNonNull(replicasByModel.get(replica.getModel())).remove(replica);
         startingReplicas.remove(replica);
@@ -370,6 +409,7 @@ public final class ClusterState {
         if (starting) {
             startingReplicas.add(replica);
         } else if (startingReplicas.remove(replica)) {
+            endedStartCount++;
             long nanos = Math.min(getNanos() - replica.getCreatedNanos(), LOADS.startTimeoutNanos());
             meanStartNanos += (nanos - meanStartNanos) / Math.max(2, round.totalBudget());
         }
@@ -379,6 +419,37 @@ public final class ClusterState {
     void markChanged(WorkerState worker) {
         changedNanos = getNanos();
         markModelsChanged(worker);
+    }
+
+    /** As {@link #markChanged(WorkerState)}, but idle models stay so. */
+    void markSilent(WorkerState worker) {
+        changedNanos = getNanos();
+        for (Replica replica : getOccupancy(worker).getReplicas()) {
+            if (models.isActive(replica.getModel())) {
+                markChanged(replica.getModel());
+            }
+        }
+    }
+
+    void markReady(Replica replica) {
+        long nanos = getNanos() - replica.getCreatedNanos();
+        if (nanos > 0 && replica.getModel().hasLightDemand()) {
+            meanLoadNanos += (nanos - meanLoadNanos) / (meanLoadNanos == 0 ? 1 : Math.max(2, round.totalBudget()));
+        }
+        changedNanos = getNanos();
+        markChanged(replica, false);
+    }
+
+    /**
+     * Must follow each change of {@code replica}. The other models on its worker are planned again only if {@code
+     * reserveChanged}. What else they lose or gain follows the demand, and their periodic turn finds it.
+     */
+    void markChanged(Replica replica, boolean reserveChanged) {
+        getOccupancy(replica.getWorker()).markReplicaChanged();
+        markChanged(replica.getModel());
+        if (reserveChanged) {
+            markModelsChanged(replica.getWorker());
+        }
     }
 
     void markModelsChanged(WorkerState worker) {

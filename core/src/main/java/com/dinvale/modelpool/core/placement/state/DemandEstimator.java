@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.placement.state;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
 import com.dinvale.modelpool.api.proto.ModelDemand;
@@ -50,10 +51,19 @@ public final class DemandEstimator {
     /** The sum of the sustained rates of {@link #windowsByGateway}. */
     private double recentRate;
 
-    private boolean requested;
-    private long lastRequestNanos;
+    private final ReuseHistory reuse;
 
-    DemandEstimator() {
+    /** Its last replica was evicted after its last request, so only another request justifies a load. */
+    private boolean displaced;
+
+    /** The last gateway that has reported no replica that answers; empty if that has one again. */
+    private String unservedGatewayId = "";
+
+    private long firstUnservedNanos;
+    private long lastUnservedNanos;
+
+    DemandEstimator(long termStartNanos) {
+        reuse = new ReuseHistory(termStartNanos);
         Stream.of(Rate.values()).forEach(rate -> rates.put(rate, new DecayingRate(DEMAND.meanSeconds())));
     }
 
@@ -68,11 +78,30 @@ public final class DemandEstimator {
     }
 
     public boolean wasRequestedWithin(long nanos, long nowNanos) {
-        return requested && nowNanos - lastRequestNanos < nanos;
+        return reuse.wasRequestedWithin(nanos, nowNanos);
+    }
+
+    public ReuseHistory getReuse() {
+        return reuse;
+    }
+
+    /** Returns for how long gateways have been reporting requests that no replica answers; negative if none does. */
+    public long getUnservedNanos(long nowNanos) {
+        return unservedGatewayId.isEmpty() || nowNanos - lastUnservedNanos >= LIVENESS.suspectNanos()
+                ? -1
+                : lastUnservedNanos - firstUnservedNanos;
+    }
+
+    public String getUnservedGatewayId() {
+        return unservedGatewayId;
+    }
+
+    void markDisplaced() {
+        displaced = true;
     }
 
     public boolean isIdle(long nowNanos) {
-        return !wasRequestedWithin(DEMAND.idleNanos(), nowNanos);
+        return displaced || !wasRequestedWithin(DEMAND.idleNanos(), nowNanos);
     }
 
     /** Returns whether the model is not idle at that gateway. */
@@ -95,10 +124,17 @@ public final class DemandEstimator {
         popularity.addCount(demand.getOfferedCount(), nowNanos);
         rates.forEach((rate, value) -> value.addCount(rate.getCount(demand), nowNanos));
         if (demand.getOfferedCount() > 0 || demand.getWaitingCount() > 0) {
-            requested = true;
+            displaced = false;
             requester.requestNanos = nowNanos;
             requestersByGateway.putLast(gatewayId, requester);
-            lastRequestNanos = nowNanos;
+            reuse.recordRequest(nowNanos);
+        }
+        if (demand.getUnserved()) {
+            firstUnservedNanos = getUnservedNanos(nowNanos) < 0 ? nowNanos : firstUnservedNanos;
+            lastUnservedNanos = nowNanos;
+            unservedGatewayId = gatewayId;
+        } else if (gatewayId.equals(unservedGatewayId)) {
+            unservedGatewayId = "";
         }
     }
 

@@ -201,8 +201,9 @@ final class Evaluation {
                             name + " has had requests, and has yet to give a result"
                                     + (starvedCount > 0 ? "; " + starvedCount + " got no slot" : ""));
         }
-        // So few errors may be chance, or the attempts of one request.
-        boolean inconclusive = countFailures() < LOADS.failureCount();
+        // So few errors may be chance, or the attempts of one request, unless they hold the slots that later ones lack.
+        boolean inconclusive = countFailures() < LOADS.failureCount()
+                && countUnanswered() - resultCount - displacedCount < ROLLOUT.sufficientRequestCount();
         if (computeErrorEvidence(countFailures(), baseline) == 0
                 || (expired && inconclusive && countFailures() <= resultCount)) {
             return new Verdict(Verdict.Kind.PASSED, "");

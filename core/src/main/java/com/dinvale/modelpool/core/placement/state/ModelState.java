@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.RES
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
 
 import com.dinvale.modelpool.api.ExecutionShape;
+import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -14,10 +15,14 @@ import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.core.policy.Footprint;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,17 +42,19 @@ public final class ModelState {
     private ModelPolicy policy;
     private Map<String, String> workerSelector;
     private Rollout rollout;
+    private Set<String> quarantinedDigests = Set.of();
     private long loadNanos;
     private long peakMemoryBytes;
     private long changedNanos;
     private @Nullable PlacementEvent lastFailure;
 
     /** {@code parent} is the model whose held canary this is, if it is one. */
-    ModelState(ModelPolicy policy, RolloutRecord record, @Nullable ModelState parent, long nowNanos) {
+    ModelState(
+            ModelPolicy policy, RolloutRecord record, @Nullable ModelState parent, long termStartNanos, long nowNanos) {
         this.policy = policy;
         workerSelector = Map.copyOf(policy.getWorkerSelectorMap());
         heldCanary = parent != null;
-        demand = parent == null ? new DemandEstimator() : parent.demand;
+        demand = parent == null ? new DemandEstimator(termStartNanos) : parent.demand;
         zoneDemand = parent == null ? new ZoneDemand() : parent.zoneDemand;
         history = parent == null ? new VersionHistory() : parent.history;
         slots = new SlotEstimate(nowNanos);
@@ -132,6 +139,34 @@ public final class ModelState {
 
     public long getMemoryBytes() {
         return rollout.getSafeVersion().getMemoryBytes();
+    }
+
+    /** Returns whether a load of {@code version} on {@code worker} would go into a shared process. */
+    public boolean sharesProcess(ReplicaVersion version, WorkerState worker) {
+        return worker.getSpec().getMaxSharedReplicas() > 0
+                && ProcessSharing.mayShare(policy, version.getRuntime(), version.getMemoryBytes())
+                && !isQuarantined(version.getDigest());
+    }
+
+    /** Returns what a load of {@code version} would take of {@code worker}. */
+    public Footprint getFootprint(ReplicaVersion version, WorkerState worker) {
+        return Footprint.ofReplica(version.getMemoryBytes(), sharesProcess(version, worker));
+    }
+
+    /** Returns whether a worker has found that the digest needs a process of its own. */
+    boolean isQuarantined(String digest) {
+        return quarantinedDigests.contains(digest);
+    }
+
+    void quarantineDigest(String digest) {
+        quarantinedDigests = Stream.concat(quarantinedDigests.stream(), Stream.of(digest))
+                .filter(known -> findArtifact(known) != null)
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** Returns whether the model's demand is that of a few single requests, as opposed to a surge or a session. */
+    public boolean hasLightDemand() {
+        return slots.getRate() < DEMAND.urgentRate() && slots.getBusySlots() < 1;
     }
 
     public @Nullable ApprovedArtifact findArtifact(String digest) {

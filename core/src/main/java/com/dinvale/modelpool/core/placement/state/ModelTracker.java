@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.core.placement.state;
 
-import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
@@ -9,6 +8,7 @@ import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Derives each model's demand and supply from the gateways' reports and the model's replicas. */
 public final class ModelTracker {
@@ -18,14 +18,17 @@ public final class ModelTracker {
         this.state = state;
     }
 
-    public void applyDemand(String gatewayId, ModelDemand demand, long intervalNanos) {
+    /** Returns the model, or null if the policy has none of that name. */
+    public @Nullable ModelState applyDemand(String gatewayId, ModelDemand demand, long intervalNanos) {
         long nowNanos = state.getNanos();
         ModelState model = state.findModel(demand.getModel());
         if (model == null) {
-            return;
+            return null;
         }
         model.getDemand().recordDemand(gatewayId, demand, intervalNanos, nowNanos);
-        model.getZoneDemand().recordRequests(state.getGatewayZone(gatewayId), demand.getOfferedCount(), nowNanos);
+        // The announcement of a cold request decides the zone of the first replica.
+        int requestCount = intervalNanos == 0 ? demand.getWaitingCount() : demand.getOfferedCount();
+        model.getZoneDemand().recordRequests(state.getGatewayZone(gatewayId), requestCount, nowNanos);
         model.getSlots().recordDemand(demand, nowNanos);
         state.markDirty(model);
         ModelState canary = state.findHeldCanary(demand.getModel());
@@ -40,6 +43,7 @@ public final class ModelTracker {
                 owner.getRollout().recordContention();
             }
         }
+        return model;
     }
 
     /** Returns whether other models leave less than a slot to each ready replica of the model's new version. */
@@ -58,6 +62,7 @@ public final class ModelTracker {
         } else if (model.getRollout().needsStableReplica()) {
             rate = Math.max(rate, DemandEstimator.MIN_RATE);
         }
+        double previousSlots = model.getSlots().getSharedSlotsPerReplica();
         model.getSlots()
                 .updateDemand(
                         model.hasTarget() ? rate : 0,
@@ -65,6 +70,10 @@ public final class ModelTracker {
                         model.isCritical() ? model.getReserveSlots() : 0,
                         state.getReplicas(model).size(),
                         nowNanos);
+        if (model.getSlots().getSharedSlotsPerReplica() != previousSlots) {
+            state.getReplicas(model)
+                    .forEach(replica -> state.getOccupancy(replica.getWorker()).markDemandChanged());
+        }
     }
 
     /** Spares the next rounds a visit of the model, unless it lacks slots, waits for loads or may have to be blocked. */
@@ -97,10 +106,11 @@ public final class ModelTracker {
         List<Replica> replicas = state.getReplicas(model);
         return model.getReserveReplicas() == 0
                 && model.getSlots().getRate() == 0
-                // The gateways may have to be told that a model without a replica cannot load.
-                && !model.getDemand()
-                        .wasRequestedWithin(
-                                replicas.isEmpty() ? LOADS.failureExpiryNanos() : DEMAND.idleNanos(), nowNanos)
+                && model.getDemand().isIdle(nowNanos)
+                // The gateways have to be told that a model without a replica cannot load.
+                && !(replicas.isEmpty()
+                        && model.isFailingToLoad(nowNanos)
+                        && model.getDemand().wasRequestedWithin(LOADS.failureExpiryNanos(), nowNanos))
                 && (rollout.hasEnded()
                         || (rollout.getPhase() == Rollout.Phase.HALTED && !rollout.isRollingBack())
                         || (replicas.isEmpty() && !RolloutRecords.hasVersionChoice(model.getPolicy())))

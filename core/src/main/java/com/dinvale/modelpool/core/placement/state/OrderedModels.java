@@ -124,6 +124,10 @@ final class OrderedModels {
                 .orElse(null);
     }
 
+    boolean isActive(ModelState model) {
+        return !inactive.contains(model);
+    }
+
     /** Also makes the model active. */
     void markDirty(ModelState model) {
         Key key = dirtyModels.contains(model) ? null : keys.get(model);

@@ -27,7 +27,6 @@ public final class PlacementThresholds {
             /* surgeDeviations= */ 3,
             /* meanSeconds= */ 2,
             /* popularitySeconds= */ 60,
-            /* popularRequestCount= */ 4,
             /* serviceRiseSeconds= */ 8,
             /* maxServiceFactor= */ 2,
             /* defaultServiceNanos= */ 50 * MILLISECOND,
@@ -43,6 +42,7 @@ public final class PlacementThresholds {
             /* roundNanos= */ 25 * MILLISECOND,
             /* loadsPerRound= */ 1000,
             /* sampleSize= */ 512,
+            /* victimSampleSize= */ 64,
             /* retryNanos= */ 200 * MILLISECOND,
             /* retryNanosPerVisit= */ 5000,
             /* prefetchVisitsPerRound= */ 5000,
@@ -69,6 +69,7 @@ public final class PlacementThresholds {
             /* maxQueueSlackShare= */ 0.75,
             /* prefetchRetryNanos= */ 300 * SECOND,
             /* startsPerCpu= */ 2,
+            /* lightBudgetShare= */ 0.25,
             /* prefetchesPerStart= */ 4,
             /* workersPerGuaranteedPrefetch= */ 16);
     public static final Residency RESIDENCY = new Residency(
@@ -76,6 +77,7 @@ public final class PlacementThresholds {
             /* minResidencyLoadCount= */ 2,
             /* hysteresis= */ 2,
             /* priorityWeight= */ 4,
+            /* missNanos= */ 100 * MILLISECOND,
             /* recentUseNanos= */ 300 * SECOND,
             /* failoverShare= */ 0.25);
     public static final Rollouts ROLLOUT = new Rollouts(
@@ -143,8 +145,7 @@ public final class PlacementThresholds {
      * @param windowExpiryNanos a gateway that has omitted a model from two reports has no traffic for it
      * @param surgeDeviations standard deviations above the mean rate that Poisson noise does not reach
      * @param meanSeconds time constant of the mean rates
-     * @param popularitySeconds time constant of the rates that rank idle replicas and of the baseline of errors
-     * @param popularRequestCount requests within that time at which an idle replica has half of its highest value
+     * @param popularitySeconds time constant of the rates that tell busy models from a scan, and of the baseline of errors
      * @param serviceRiseSeconds time constant of a rising service time, so that a stall starts no loads
      * @param maxServiceFactor a reported service time counts as at most this multiple of the estimate
      * @param defaultServiceNanos the service time of a model that has never been loaded
@@ -164,7 +165,6 @@ public final class PlacementThresholds {
             double surgeDeviations,
             double meanSeconds,
             double popularitySeconds,
-            double popularRequestCount,
             double serviceRiseSeconds,
             long maxServiceFactor,
             long defaultServiceNanos,
@@ -183,6 +183,7 @@ public final class PlacementThresholds {
      * @param roundNanos the period of planning rounds, and the time that the searches of one round may take
      * @param loadsPerRound bounds the duration of a round
      * @param sampleSize feasible workers among which a search for few loads chooses, so that its cost does not grow with the pool
+     * @param victimSampleSize the standby replicas of one worker among which a victim is chosen
      * @param retryNanos least delay after a search that found no worker, and the period of background planning
      * @param retryNanosPerVisit failed searches visit at most one worker per this time, so they never use up the rounds
      * @param prefetchVisitsPerRound the workers and copies that one round visits to plan prefetches
@@ -196,6 +197,7 @@ public final class PlacementThresholds {
             long roundNanos,
             int loadsPerRound,
             int sampleSize,
+            int victimSampleSize,
             long retryNanos,
             long retryNanosPerVisit,
             int prefetchVisitsPerRound,
@@ -236,6 +238,7 @@ public final class PlacementThresholds {
      * @param maxQueueSlackShare it leaves the queue after this share of its slack
      * @param prefetchRetryNanos bounds the transfers to a worker whose prefetch fails or is evicted from its cache
      * @param startsPerCpu a start also waits, for an evicted process to exit and for the next round
+     * @param lightBudgetShare the part of the budget that loads for single requests keep during a surge
      * @param prefetchesPerStart a prefetch mostly waits, so this many count as one process start
      * @param workersPerGuaranteedPrefetch one of this many workers of a machine may prefetch, however busy that is
      */
@@ -251,6 +254,7 @@ public final class PlacementThresholds {
             double maxQueueSlackShare,
             long prefetchRetryNanos,
             int startsPerCpu,
+            double lightBudgetShare,
             int prefetchesPerStart,
             int workersPerGuaranteedPrefetch) {}
 
@@ -261,6 +265,7 @@ public final class PlacementThresholds {
      * @param minResidencyLoadCount and only after this many of its load times
      * @param hysteresis it then is evicted only for this multiple of its own model's pressure
      * @param priorityWeight pressure of a priority relative to the next lower one
+     * @param missNanos the cost of a reload besides its duration, so that the number of reloads counts too
      * @param recentUseNanos a standby load keeps the only replica of a model that was requested within this time
      * @param failoverShare share of a reserve that the pool is prepared to replace at once
      */
@@ -269,6 +274,7 @@ public final class PlacementThresholds {
             int minResidencyLoadCount,
             double hysteresis,
             double priorityWeight,
+            long missNanos,
             long recentUseNanos,
             double failoverShare) {}
 
@@ -311,7 +317,7 @@ public final class PlacementThresholds {
      * @param strandedSlots for a worker that fits the largest model, since nothing else would use the others' slots
      * @param popularVictim at most, for evicting the only replica of an idle model
      * @param contention for a worker whose shared slots are all busy
-     * @param occupancy per other replica on the worker
+     * @param occupancy for one other replica on the worker; all of them cost less than a fetch
      */
     public record Costs(
             double reducedShare,

@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.core.policy.Footprint;
 import java.util.List;
 
 /** A replica that a worker has or has been assigned. It leaves the planner's state when it is evicted. */
@@ -32,12 +33,14 @@ public final class Replica {
     private int threadCount = 1;
     private long retiringSinceNanos;
     private boolean overdue;
+    private boolean shared;
 
     Replica(WorkerState worker, ModelState model, ReplicaVersion version, long nowNanos) {
         this.worker = worker;
         this.model = model;
         this.version = version;
         createdNanos = nowNanos;
+        shared = model.sharesProcess(version, worker);
     }
 
     public static double sumReservedSlots(List<Replica> replicas) {
@@ -118,6 +121,15 @@ public final class Replica {
 
     public double getReservedShare() {
         return exclusive ? 0 : reservedSlots;
+    }
+
+    /** Returns whether it runs in a process that other models share. */
+    public boolean isShared() {
+        return shared;
+    }
+
+    public Footprint getFootprint() {
+        return Footprint.ofReplica(getMemoryBytes(), shared);
     }
 
     public boolean isPinned() {
@@ -223,8 +235,10 @@ public final class Replica {
         boolean changed = replicaClass != status.getReplicaClass()
                 || reservedSlots != slots
                 || state != status.getState()
+                || shared != status.getShared()
                 || reloadBlocked != status.getReloadBlocked();
         reloadBlocked = status.getReloadBlocked();
+        shared = status.getShared();
         threadCount = Math.max(1, status.getThreads());
         setReserve(status.getReplicaClass(), slots, status.getExclusiveSlots() > 0);
         sentSlots = isPinned() ? reservedSlots : UNPINNED;
@@ -245,6 +259,7 @@ public final class Replica {
                 .setReplicaClass(replicaClass)
                 .setExclusiveSlots(getExclusiveSlots())
                 .setReservedShare(getReservedShare())
+                .setQuarantined(model.isQuarantined(version.getDigest()))
                 .build();
     }
 }

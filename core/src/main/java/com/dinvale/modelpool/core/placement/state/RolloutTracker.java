@@ -29,7 +29,6 @@ public final class RolloutTracker {
     private final Map<String, ModelRouting> changedRoutings = new LinkedHashMap<>();
     private final Map<String, Long> messageNanosByGateway = new HashMap<>();
     private PolicySnapshot appliedPolicy = PolicySnapshot.NONE;
-    private boolean unreported;
     private long lastSequence;
 
     public RolloutTracker(ClusterState state, StateWriter writer, EventLog events, long term) {
@@ -51,14 +50,9 @@ public final class RolloutTracker {
                 .removeIf(nanos -> state.getNanos() - nanos >= PlacementThresholds.LIVENESS.suspectNanos());
         List<GatewayMember> gateways = state.getPolicy().getSettings().getGatewaysList();
         // The share of a gateway is suspended only if it drains, or its peers do not hear it either.
-        unreported = gateways.stream()
+        state.setDemandUnknown(gateways.stream()
                 .anyMatch(gateway -> messageNanosByGateway.isEmpty()
-                        || (!gateway.getQuotaSuspended() && !messageNanosByGateway.containsKey(gateway.getId())));
-    }
-
-    /** Returns the result of the last {@link #checkGateways}. */
-    public boolean hasUnreportedGateway() {
-        return unreported;
+                        || (!gateway.getQuotaSuspended() && !messageNanosByGateway.containsKey(gateway.getId()))));
     }
 
     /** Must follow each policy that the state has been given. */
@@ -144,7 +138,7 @@ public final class RolloutTracker {
                 idle,
                 unloadable,
                 (int) Math.max(0, parent.getReserveReplicas() - pinnedCount),
-                unreported
+                state.isDemandUnknown()
                         ? "a gateway does not report to the leader; see 'modelpool gateways'"
                         : describeMissingLink(model));
     }

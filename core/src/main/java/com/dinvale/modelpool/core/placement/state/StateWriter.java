@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
@@ -51,6 +52,11 @@ public final class StateWriter {
                     || model.isSearchDelayed(Purpose.LOCALITY, nowNanos);
             failedSearchCount += waiting ? 1 : 0;
         }
+    }
+
+    /** Sends the assignments of actions that were planned between two rounds. */
+    public void flushUrgentChanges() {
+        assignments.flushUrgent();
     }
 
     public void finishRound() {
@@ -117,8 +123,9 @@ public final class StateWriter {
     }
 
     private void assignReplica(Replica replica, ReplicaClass replicaClass, double reservedSlots) {
+        boolean wasPinned = replica.isPinned();
         replica.setReserve(replicaClass, reservedSlots, replica.getModel().isCritical());
-        state.markModelsChanged(replica.getWorker());
+        state.markChanged(replica, wasPinned || replica.isPinned());
         assignments.addReplica(replica);
     }
 
@@ -130,6 +137,12 @@ public final class StateWriter {
         }
         events.addEvent(PlacementEvent.Kind.EVICTION, replica, EventLog.formatKeyword(cause), message);
         state.detachReplica(replica);
+        ModelState model = replica.getModel();
+        if (cause == Eviction.Cause.DISPLACED
+                && !model.isHeldCanary()
+                && state.getReplicas(model).isEmpty()) {
+            model.getDemand().markDisplaced();
+        }
         assignments.addEviction(replica.getWorker(), name, replica.getVersion(), cause);
     }
 
@@ -188,7 +201,9 @@ public final class StateWriter {
 
     private ModelState updateModel(
             @Nullable ModelState known, ModelPolicy policy, RolloutRecord record, @Nullable ModelState parent) {
-        ModelState model = known != null ? known : new ModelState(policy, record, parent, state.getNanos());
+        ModelState model = known != null
+                ? known
+                : new ModelState(policy, record, parent, state.getTermStartNanos(), state.getNanos());
 
         Rollout before = model.getRollout();
         ReplicaVersion targetBefore = before.getTargetVersion();
@@ -212,6 +227,9 @@ public final class StateWriter {
                 .setActiveDigest(policy.getCanaryDigest())
                 .setMemoryBytes(
                         policy.getCanaryMemoryBytes() > 0 ? policy.getCanaryMemoryBytes() : policy.getMemoryBytes())
+                // A worker decides by the model's own reserve.
+                .setIsolation(
+                        ModelState.getReserveReplicas(policy) > 0 ? Isolation.ISOLATION_PROCESS : policy.getIsolation())
                 .clearReserveReplicas()
                 .clearReserveSlots()
                 .setStandbyReplicas(0)

@@ -18,11 +18,9 @@ import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -213,7 +211,7 @@ public final class WorkerTracker {
             if (cause != null) {
                 loseWorker(occupancy, cause);
             } else if (!worker.isResponsive() && !occupancy.getReplicas().isEmpty()) {
-                state.markChanged(worker);
+                state.markSilent(worker);
             }
         }
         impairments.updateImpairments();
@@ -286,6 +284,9 @@ public final class WorkerTracker {
         }
         ModelState model = replica.getModel();
         model.recordFailure(replica.getVersion(), failure, event);
+        if (failure.getQuarantined()) {
+            model.quarantineDigest(replica.getDigest());
+        }
         state.markChanged(model);
         // A replica that was ready is loaded again at once the first time.
         worker.getBackoffs().recordFailure(model.getName(), replica.isReady() ? 1 : 0, nowNanos);
@@ -301,6 +302,7 @@ public final class WorkerTracker {
         }
         if (replica.isReady() && failure.getKind() != ReplicaFailure.Kind.REJECTED) {
             replica.markFailed();
+            state.markChanged(replica, false);
         }
     }
 
@@ -311,7 +313,7 @@ public final class WorkerTracker {
             return;
         }
         Occupancy occupancy = state.getOccupancy(worker);
-        List<Replica> missing = new ArrayList<>(occupancy.getReplicas());
+        Set<Replica> missing = new LinkedHashSet<>(occupancy.getReplicas());
         for (ReplicaStatus status : report.getReplicasList()) {
             // A pinned replica is part of the reserve, also if its digest has since become the held canary.
             ModelState model = status.getReplicaClass() == ReplicaClass.PINNED
@@ -352,13 +354,25 @@ public final class WorkerTracker {
         }
         replica.getModel().recordPeakMemory(replica.isOutdated() ? 0 : status.getPeakMemoryBytes());
         boolean wasReady = replica.isReady();
-        state.setStarting(replica, status.getStarting());
+        // A load into a shared process starts none, but waits for a CPU once its artifact is on disk.
+        state.setStarting(
+                replica,
+                status.getStarting()
+                        || (status.getShared()
+                                && status.getState() == ReplicaState.FETCHING
+                                && state.getArtifacts()
+                                        .getHolders(status.getDigest())
+                                        .contains(worker)));
+        if (status.getQuarantined() && !replica.getModel().isQuarantined(status.getDigest())) {
+            replica.getModel().quarantineDigest(status.getDigest());
+        }
+        boolean wasPinned = replica.isPinned();
         if (replica.applyStatus(status, state.getNanos())) {
-            state.markModelsChanged(worker);
+            state.markChanged(replica, wasPinned || replica.isPinned());
         }
         if (replica.isReady() && !wasReady) {
             replica.getModel().recordReady(version, status, known);
-            state.markChanged(worker);
+            state.markReady(replica);
             if (known) {
                 String message = "loaded in " + status.getLoadNanos() / MILLISECOND + " ms";
                 events.addEvent(PlacementEvent.Kind.READY, replica, "", message);

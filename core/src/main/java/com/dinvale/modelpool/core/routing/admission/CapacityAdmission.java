@@ -295,7 +295,10 @@ public final class CapacityAdmission {
                     && waitingCount.getAsInt() < arrivals.estimateBurstBacklog();
             // Clients with a fixed number of requests in flight keep a backlog that does not grow.
             boolean constant = tolerated && occupancy.getCallCount() <= earlyPeakCount + Math.sqrt(earlyPeakCount);
-            if (waitingCount.getAsInt() < initialWaitingCount || explainedByBursts || constant) {
+            // A backlog that refusals keep at its limit is as often a little shorter as a little longer.
+            boolean shrinking =
+                    waitingCount.getAsInt() < initialWaitingCount && nowNanos - lastRefusalNanos > intervalNanos / 2;
+            if (shrinking || explainedByBursts || constant) {
                 startInterval(nowNanos);
             } else {
                 overloaded = true;

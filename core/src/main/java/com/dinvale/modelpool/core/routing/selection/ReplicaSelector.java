@@ -116,6 +116,18 @@ public final class ReplicaSelector {
         return countReplicas(digest) > 0;
     }
 
+    /** Whether a replica of a serving version is not suspect. */
+    public boolean hasAnsweringReplica() {
+        for (Group group : groups.values()) {
+            for (int index = 0; group.role == Role.SERVING && index < group.replicas.size(); index++) {
+                if (!group.replicas.get(index).health.isSuspect()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** Counts the replicas that {@link #hasReplica} looks for. */
     public int countReplicas(String digest) {
         return digest.isEmpty() ? servingCount : sumGroups(digest, group -> group.replicas.size());
