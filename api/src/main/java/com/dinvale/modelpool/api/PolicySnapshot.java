@@ -29,6 +29,9 @@ public final class PolicySnapshot {
     /** Release 0.4.0 allows this many keys, and expects all of them in each update. */
     public static final int MAX_REPEATED_KEYS = 1000;
 
+    /** Release 0.4.0 allows this many models, and cannot apply the log entries of a much larger pool. */
+    public static final int MAX_COMPATIBLE_MODELS = 20_000;
+
     /** The terms of the models' index, beside the digests. */
     private static final String RESERVED = "reserved";
 
@@ -115,19 +118,33 @@ public final class PolicySnapshot {
 
     /** Returns the whole policy, which parses every model. */
     public Policy toPolicy() {
-        return settings.toBuilder()
+        return createHead().toBuilder()
                 .addAllModels(listModels())
                 .addAllClientKeys(listKeys())
-                .addAllRevokedDigestIds(streamRevokedIds().boxed().toList())
                 .build();
     }
 
     /** Serializes the whole policy without parsing a model. */
     public void writePolicy(CodedOutputStream output) throws IOException {
-        settings.toBuilder()
-                .addAllRevokedDigestIds(streamRevokedIds().boxed().toList())
-                .build()
-                .writeTo(output);
+        writePolicy(createHead(), output);
+    }
+
+    /** As {@link #writePolicy(CodedOutputStream)}, as the field {@code fieldNumber} of another message. */
+    public void writeField(int fieldNumber, CodedOutputStream output) throws IOException {
+        Policy head = createHead();
+        output.writeTag(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        output.writeUInt64NoTag(head.getSerializedSize() + models.getByteCount() + keys.getByteCount());
+        writePolicy(head, output);
+    }
+
+    private Policy createHead() {
+        Policy.Builder head = settings.toBuilder();
+        streamRevokedIds().forEach(head::addRevokedDigestIds);
+        return head.build();
+    }
+
+    private void writePolicy(Policy head, CodedOutputStream output) throws IOException {
+        head.writeTo(output);
         models.listMessages().writeField(Policy.MODELS_FIELD_NUMBER, output);
         keys.listMessages().writeField(Policy.CLIENT_KEYS_FIELD_NUMBER, output);
     }
@@ -189,6 +206,11 @@ public final class PolicySnapshot {
     /** Returns the first {@code limit} models by name, of those whose name passes {@code filter}. Visits every name. */
     public List<ModelPolicy> listModelPage(Predicate<String> filter, int limit) {
         return models.listPage(filter, limit);
+    }
+
+    /** As {@link #listModelPage}, without parsing a model. */
+    public List<String> listModelNamePage(Predicate<String> filter, int limit) {
+        return models.listPage(filter, limit).listNames();
     }
 
     /** Returns the models for which {@link #hasReserve} holds, without visiting the others. */

@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -203,19 +204,13 @@ public final class ControllerNode implements RunningNode {
                                         placement::listHolders,
                                         loop,
                                         adminExecutor)));
+        Supplier<Map<String, Integer>> memberPoller = () -> {
+            Map<String, Integer> versions = new HashMap<>(placement.getGatewaySchemaVersions());
+            epochs.pollStatuses().forEach((id, status) -> versions.merge(id, status.getPoolSchemaVersion(), Math::min));
+            return versions;
+        };
         PoolRoutes poolRoutes = new PoolRoutes(
-                next,
-                artifacts,
-                placement::checkReserves,
-                () -> {
-                    Map<String, Integer> versions = new HashMap<>(placement.getGatewaySchemaVersions());
-                    epochs.pollStatuses()
-                            .forEach((id, status) -> versions.merge(id, status.getPoolSchemaVersion(), Math::min));
-                    return versions;
-                },
-                loop,
-                loop::getNanos,
-                adminExecutor);
+                next, artifacts, placement::checkReserves, memberPoller, loop, loop::getNanos, adminExecutor);
         poolRoutes.registerRoutes(next.getRoutes());
         poolRoutes.warmUp();
         StoreAccessRoutes storeRoutes = new StoreAccessRoutes(
@@ -226,7 +221,7 @@ public final class ControllerNode implements RunningNode {
                 next,
                 loop,
                 adminExecutor);
-        CredentialRoutes credentialRoutes = new CredentialRoutes(next, storeRoutes);
+        CredentialRoutes credentialRoutes = new CredentialRoutes(next, storeRoutes, memberPoller, loop, adminExecutor);
         credentialRoutes.registerRoutes(next.getRoutes());
         credentialRoutes.publishTokenIds();
         next.commitChange(Author.SYSTEM, Commands::createRevocationListing);

@@ -13,6 +13,7 @@ import com.dinvale.modelpool.controller.admin.AdminException;
 import com.dinvale.modelpool.controller.admin.Commands;
 import com.dinvale.modelpool.controller.admin.RouteTable;
 import com.dinvale.modelpool.controller.admin.StateWriter;
+import com.dinvale.modelpool.controller.admin.WriteMode;
 import com.dinvale.modelpool.controller.fence.FenceService;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.controller.raft.RaftMember;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -47,12 +49,12 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     private final RouteTable routes = new RouteTable();
     private final List<LeaderService> services = new ArrayList<>();
     private final SessionRegistry sessions;
+    private final WriteQueue writes;
     private final Set<Consumer<Throwable>> failureHandlers = new LinkedHashSet<>();
     private Function<Long, CompletableFuture<Void>> fence = _ -> new CompletableFuture<>();
     private Supplier<Optional<String>> gatewayWaitCause = Optional::empty;
     private ReplicatedState state;
-    private CompletableFuture<?> lastWrite;
-    private int queuedWriteCount;
+
     private boolean closed;
 
     LeaderTerm(
@@ -70,7 +72,26 @@ final class LeaderTerm implements LeaderContext, StateWriter {
         state = member.getState();
         sessions = new SessionRegistry(
                 this, linkAddress, services, new PolicyPublisher(state.policy(), member.getRecentPolicies()));
-        lastWrite = sessions.getRollbackDetector().awaitFirstCheck();
+        writes = new WriteQueue(
+                new WriteQueue.Log() {
+                    @Override
+                    public ReplicatedState getState() {
+                        return state;
+                    }
+
+                    @Override
+                    public void checkWritable() {
+                        LeaderTerm.this.checkWritable();
+                    }
+
+                    @Override
+                    public CompletableFuture<?> commitCommand(StateCommand command) {
+                        return LeaderTerm.this.commitCommand(command);
+                    }
+                },
+                loop,
+                Thread::startVirtualThread);
+        sessions.getRollbackDetector().awaitFirstCheck().whenCompleteAsync((_, _) -> writes.start(), loop);
     }
 
     void startServices(FenceService fenceService, List<LeaderService> otherServices) {
@@ -195,48 +216,48 @@ final class LeaderTerm implements LeaderContext, StateWriter {
 
     @Override
     public CompletableFuture<ReplicatedState> commitChange(
-            Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
-        if (queuedWriteCount >= ADMIN.maxQueuedWrites()) {
-            return CompletableFuture.failedFuture(new AdminException(
-                    503, ADMIN.maxQueuedWrites() + " changes are already waiting; this one was not made"));
-        }
-        queuedWriteCount++;
-        CompletableFuture<ReplicatedState> write = lastWrite.thenComposeAsync(_ -> runWrite(author, decision), loop);
-        lastWrite = write.handle((_, _) -> queuedWriteCount--);
-        return write;
+            Author author, WriteMode mode, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+        return writes.submitWrite(mode, newest -> {
+            author.checkToken(newest);
+            StateCommand.Builder command = decision.apply(newest);
+            if (command == null) {
+                return null;
+            }
+            if (command.hasPolicyUpdate()) {
+                PolicyLineage.extendLineage(command.getPolicyUpdateBuilder().getPolicyBuilder(), segmentId, false);
+            }
+            return newest.completeCommand(command).setTerm(raftTerm).build();
+        });
     }
 
-    private CompletableFuture<ReplicatedState> runWrite(
-            Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+    private void checkWritable() {
         if (closed) {
             throw createEndedFailure();
         }
         if (!sessions.getRollbackDetector().getCause().isEmpty()) {
             throw new OperationFailedException(sessions.getRollbackDetector().getCause());
         }
-        author.checkToken(state);
-        StateCommand.Builder command = decision.apply(state);
-        if (command == null) {
-            return CompletableFuture.completedFuture(state);
-        }
-        if (command.hasPolicyUpdate()) {
-            PolicyLineage.extendLineage(command.getPolicyUpdateBuilder().getPolicyBuilder(), segmentId, false);
-        }
+    }
+
+    private CompletableFuture<?> commitCommand(StateCommand command) {
         long startNanos = loop.getNanos();
-        return trackOperation(
-                        member.commitCommand(state.completeCommand(command).setTerm(raftTerm)))
+        return CompletableFuture.completedFuture(command)
+                .thenCompose(_ -> {
+                    checkWritable();
+                    return trackOperation(member.commitCommand(command.toBuilder()));
+                })
                 .handle((_, failure) -> {
                     if (failure != null && !hasAppliedSuccessor(command)) {
-                        throw new CompletionException(failure);
+                        throw new CompletionException(Futures.unwrapFailure(failure));
                     }
                     metrics.recordCommit(loop.getNanos() - startNanos);
                     refreshState();
-                    return state;
+                    return true;
                 });
     }
 
     /** Applying a successor ends the term, which can happen before the loop has handled the reply to {@code command}. */
-    private boolean hasAppliedSuccessor(StateCommand.Builder command) {
+    private boolean hasAppliedSuccessor(StateCommand command) {
         return command.hasSuccessor()
                 && command.getSuccessor().equals(member.getState().message().getSuccessor());
     }
@@ -271,6 +292,11 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     @Override
     public String getLeaderId() {
         return leaderId;
+    }
+
+    @Override
+    public Executor getLoop() {
+        return loop;
     }
 
     @Override
@@ -316,6 +342,7 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     public CompletableFuture<Void> commitFencedRevision(long revision) {
         return commitChange(
                         Author.SYSTEM,
+                        WriteMode.PIPELINED,
                         newest -> newest.message().getFencedRevision() >= revision
                                 ? null
                                 : StateCommand.newBuilder().setFencedRevision(revision))

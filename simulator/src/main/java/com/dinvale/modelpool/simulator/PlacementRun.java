@@ -235,7 +235,7 @@ final class PlacementRun {
                             && worker.equals(inspector.findWorker(worker.id())),
                     () -> "the leader has planned too much for " + worker);
         }
-        int viewCount = inspector.listModels().stream()
+        int viewCount = inspector.listModels(world.log.getState().policy().listModelNames().stream()).stream()
                 .mapToInt(model -> model.replicas().ready() + model.replicas().loading())
                 .sum();
         int summaryCount = inspector.createSummary().replicasByKind().values().stream()

@@ -54,6 +54,11 @@ public final class StoreRoutes {
     /** On the reply with a manifest. Its value is URL-encoded. */
     public static final String ZONE_HEADER = "modelpool-zone";
 
+    /** Further artifacts share the series {@link #OTHER_DIGESTS}, which bounds the size of the metrics. */
+    private static final int MAX_DIGEST_SERIES = 20_000;
+
+    private static final String OTHER_DIGESTS = "(other)";
+
     private final LocalStore local;
     private final StoreGroup group;
     private final Scrubber scrubber;
@@ -88,17 +93,19 @@ public final class StoreRoutes {
         String name = "modelpool.store.sent.bytes";
         try {
             // A counter starts at 0 before its first read, or rate() would miss that burst.
-            getDirectory().listDigests().forEach(this::getSentCounter);
+            if (sentBytes.size() < MAX_DIGEST_SERIES / 2) {
+                getDirectory().listDigests().stream()
+                        .limit(MAX_DIGEST_SERIES / 2)
+                        .forEach(this::getSentCounter);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         sentBytes.forEach((digest, count) -> {
-            if (registry.find(name).tag("digest", digest).meter() == null) {
-                FunctionCounter.builder(name, count, LongAdder::sum)
-                        .description("Artifact content that the store has sent")
-                        .tag("digest", digest)
-                        .register(registry);
-            }
+            FunctionCounter.builder(name, count, LongAdder::sum)
+                    .description("Artifact content that the store has sent")
+                    .tag("digest", digest)
+                    .register(registry);
         });
     }
 
@@ -115,7 +122,9 @@ public final class StoreRoutes {
     }
 
     LongAdder getSentCounter(String digest) {
-        return sentBytes.computeIfAbsent(digest, unused -> new LongAdder());
+        return sentBytes.computeIfAbsent(
+                sentBytes.size() < MAX_DIGEST_SERIES || sentBytes.containsKey(digest) ? digest : OTHER_DIGESTS,
+                unused -> new LongAdder());
     }
 
     /** Returns the refusal if the caller may not make this call. The token file is read each time, so it can be rotated. */

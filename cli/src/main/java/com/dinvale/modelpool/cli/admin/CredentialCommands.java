@@ -4,6 +4,10 @@ import com.dinvale.modelpool.client.admin.AdminClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The subcommands that {@code keys} and {@code tokens} share. */
 final class CredentialCommands {
@@ -27,7 +31,14 @@ final class CredentialCommands {
         @Override
         protected void runCommand(AdminClient client) {
             String collection = parent.getKind() + "s";
-            printTable(client.getJson("/v1/" + collection), collection, parent.listColumns());
+            ObjectNode all = JsonNodeFactory.instance.objectNode();
+            ArrayNode entries = all.putArray(collection);
+            for (String after = ""; after != null; ) {
+                JsonNode page = client.getJson("/v1/" + collection + "?limit=20000&after=" + encodeUriPart(after));
+                page.path(collection).forEach(entries::add);
+                after = page.path("next").stringValue(null);
+            }
+            printTable(all, collection, parent.listColumns());
         }
     }
 

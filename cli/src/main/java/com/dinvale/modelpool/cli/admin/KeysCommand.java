@@ -26,7 +26,8 @@ public final class KeysCommand implements CredentialCommands.Parent {
                 required = true,
                 split = ",",
                 paramLabel = "MODEL",
-                description = "Models that the key may call; '*' is every model.")
+                description =
+                        "Models that the key may call; 'team-*' matches every name that begins with team-, and '*' all.")
         List<String> models = new ArrayList<>();
 
         @Option(

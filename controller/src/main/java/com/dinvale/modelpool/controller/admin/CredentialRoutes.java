@@ -7,15 +7,23 @@ import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.ClientKey;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.TokenScope;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import com.dinvale.modelpool.core.policy.TokenScopes;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -23,17 +31,55 @@ import tools.jackson.databind.json.JsonMapper;
 /** Named admin tokens and client keys. A secret appears only in the reply that creates it; the state has its hash. */
 public final class CredentialRoutes {
     private static final int MAX_TOKENS = 1000;
-    private static final int MAX_KEYS = PolicySnapshot.MAX_REPEATED_KEYS;
+    private static final int MAX_KEYS = 100_000;
 
     private final StateWriter writer;
     private final StoreAccessRoutes storeRoutes;
     private final UnconfirmedChanges unconfirmed;
+    private final Supplier<Map<String, Integer>> memberPoller;
+    private final Executor loop;
+    private final Executor executor;
 
-    record TokenView(String name, String role) {}
+    /** A check in this term has found no node of an older release. */
+    private boolean upgraded;
+
+    /** The fields after {@code role} are null for a token that is not limited to some models. */
+    record TokenView(
+            String name,
+            String role,
+            @Nullable List<String> models,
+            @Nullable String maxPriority,
+            @Nullable Number maxReserveSlots,
+            @Nullable Integer maxReserveReplicas) {
+        static TokenView describeToken(AdminToken token) {
+            TokenScope scope = token.getScope();
+            String role = token.getMayChange() || scope.getMayChange() ? "change" : "view";
+            return token.hasScope()
+                    ? new TokenView(
+                            token.getName(),
+                            role,
+                            List.copyOf(scope.getModelsList()),
+                            TokenScopes.formatPriority(scope.getMaxPriority()),
+                            ModelSchema.formatNumber(scope.getMaxReserveSlots()),
+                            scope.getMaxReserveReplicas())
+                    : new TokenView(token.getName(), role, null, null, null, null);
+        }
+    }
+
+    record KeysView(List<KeyView> keys, @Nullable String next) {}
 
     record KeyView(String name, List<String> models, String tenant, boolean anyTenant) {}
 
-    public CredentialRoutes(StateWriter writer, StoreAccessRoutes storeRoutes) {
+    /** {@code memberPoller} is as for {@link SchemaCheck#checkMembers}, and runs on {@code executor}. */
+    public CredentialRoutes(
+            StateWriter writer,
+            StoreAccessRoutes storeRoutes,
+            Supplier<Map<String, Integer>> memberPoller,
+            Executor loop,
+            Executor executor) {
+        this.memberPoller = memberPoller;
+        this.loop = loop;
+        this.executor = executor;
         this.storeRoutes = storeRoutes;
         this.writer = writer;
         unconfirmed = new UnconfirmedChanges(writer);
@@ -46,7 +92,7 @@ public final class CredentialRoutes {
                 _ -> CompletableFuture.completedFuture(Map.of(
                         "tokens",
                         writer.getState().message().getAdminTokensList().stream()
-                                .map(token -> new TokenView(token.getName(), token.getMayChange() ? "change" : "view"))
+                                .map(TokenView::describeToken)
                                 .toList())));
         routes.addRoute(
                 "POST",
@@ -54,24 +100,39 @@ public final class CredentialRoutes {
                 request -> unconfirmed.runChange(
                         request, normalizeBody(request), attempt -> createToken(request, attempt)));
         routes.addRoute("DELETE", "/v1/tokens/{name}", this::revokeToken);
-        routes.addRoute(
-                "GET",
-                "/v1/keys",
-                _ -> CompletableFuture.completedFuture(Map.of(
-                        "keys",
-                        writer.getState().policy().listKeys().stream()
-                                .map(key -> new KeyView(
-                                        key.getName(),
-                                        List.copyOf(key.getModelsList()),
-                                        key.getTenant().isEmpty() ? key.getName() : key.getTenant(),
-                                        key.getAnyTenant()))
-                                .toList())));
+        routes.addRoute("GET", "/v1/keys", this::listKeys);
         routes.addRoute(
                 "POST",
                 "/v1/keys",
                 request ->
                         unconfirmed.runChange(request, normalizeBody(request), attempt -> createKey(request, attempt)));
         routes.addRoute("DELETE", "/v1/keys/{name}", this::revokeKey);
+    }
+
+    private CompletableFuture<?> listKeys(AdminRequest request) {
+        PolicySnapshot policy = writer.getState().policy();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Page<ClientKey> page = Page.selectPage(request, 1000, policy::listKeyPage, ClientKey::getName);
+                    return new KeysView(
+                            page.entries().stream()
+                                    .map(key -> new KeyView(
+                                            key.getName(),
+                                            List.copyOf(key.getModelsList()),
+                                            key.getTenant().isEmpty() ? key.getName() : key.getTenant(),
+                                            key.getAnyTenant()))
+                                    .toList(),
+                            page.next());
+                },
+                executor);
+    }
+
+    /** Completes on the loop, unless {@code feature} is not empty and a node's release lacks it. */
+    private CompletableFuture<?> checkFeature(String feature) {
+        return feature.isEmpty() || upgraded
+                ? CompletableFuture.completedFuture(true)
+                : CompletableFuture.runAsync(() -> SchemaCheck.checkFeature(feature, memberPoller), executor)
+                        .whenCompleteAsync((_, failure) -> upgraded |= failure == null, loop);
     }
 
     /** Lists the tokens in the policy, if a state of release 0.2.1 does not. */
@@ -106,9 +167,21 @@ public final class CredentialRoutes {
             throw new ChangeRefusedException("the name '" + name + "' is reserved for an author in the history");
         }
         String secret = SecretFiles.generateToken();
-        return writer.commitChange(request.author(), state -> {
+        AdminToken.Builder token = AdminToken.newBuilder().setName(name).setTokenSha256(RootToken.hashSecret(secret));
+        if (body.has("models")) {
+            token.setScope(parseScope(body).setMayChange(role.equals("change")));
+        } else {
+            token.setMayChange(role.equals("change"));
+        }
+        checkFields(
+                body,
+                token.hasScope()
+                        ? List.of("name", "role", "models", "max_priority", "max_reserve_slots", "max_reserve_replicas")
+                        : List.of("name", "role"));
+        return checkFeature(token.hasScope() ? "the limit of a token to some models" : "")
+                .thenCompose(_ -> writer.commitChange(request.author(), state -> {
                     List<String> names = state.message().getAdminTokensList().stream()
-                            .filter(token -> !attempt.isUnshownSecret(token.getTokenSha256()))
+                            .filter(other -> !attempt.isUnshownSecret(other.getTokenSha256()))
                             .map(AdminToken::getName)
                             .toList();
                     checkNewName("token", name, names.contains(name), names.size(), MAX_TOKENS);
@@ -116,15 +189,70 @@ public final class CredentialRoutes {
                             .setUnacknowledgedChange(
                                     attempt.createEntry().setSecretSha256(RootToken.hashSecret(secret)))
                             .addRemovedTokens(name)
-                            .addAddedTokens(AdminToken.newBuilder()
-                                    .setName(name)
-                                    .setMayChange(role.equals("change"))
-                                    .setTokenSha256(RootToken.hashSecret(secret)))
+                            .addAddedTokens(token)
                             .setHistory(Commands.createHistoryEntry(
-                                    request.author(), "create token " + name + " with role " + role)));
-                })
+                                    request.author(),
+                                    "create token " + name + " with role " + role
+                                            + (token.hasScope()
+                                                    ? " for " + token.getScope().getModelsList()
+                                                    : ""))));
+                }))
                 .thenApply(state -> new UnconfirmedChanges.Change(
                         state.policy().getRevision(), Map.of("name", name, "role", role, "token", secret)));
+    }
+
+    /** A misspelled limit would otherwise create a token without it. */
+    private static void checkFields(JsonNode body, List<String> fields) {
+        for (String field : body.propertyNames()) {
+            if (!fields.contains(field)) {
+                throw new InvalidInputException("unknown field '" + field + "'; the fields are "
+                        + String.join(", ", fields) + (body.has("models") ? "" : ", and models with its limits"));
+            }
+        }
+    }
+
+    private static TokenScope.Builder parseScope(JsonNode body) {
+        String priority = body.has("max_priority") ? body.path("max_priority").stringValue("") : "standard";
+        if (!List.of("bulk", "standard", "critical").contains(priority)) {
+            throw new InvalidInputException(
+                    "max_priority is " + body.path("max_priority") + "; expected bulk, standard or critical");
+        }
+        return TokenScope.newBuilder()
+                .addAllModels(parsePatterns(body.path("models")))
+                .setMaxPriority(Priority.valueOf(priority.toUpperCase(Locale.ROOT)))
+                .setMaxReserveSlots(parseLimit(body, "max_reserve_slots", JsonNode::isNumber, "a number"))
+                .setMaxReserveReplicas(
+                        (int) parseLimit(body, "max_reserve_replicas", JsonNode::isIntegralNumber, "a whole number"));
+    }
+
+    private static double parseLimit(JsonNode body, String field, Predicate<JsonNode> hasType, String type) {
+        JsonNode value = body.path(field);
+        if (!value.isMissingNode()
+                && !(hasType.test(value) && value.doubleValue(-1) >= 0 && value.doubleValue(-1) <= 1e6)) {
+            throw new InvalidInputException(field + " is " + value + "; expected " + type + " from 0 to 1000000");
+        }
+        return value.doubleValue(0);
+    }
+
+    private static List<String> parsePatterns(JsonNode list) {
+        if (!list.isArray() || list.isEmpty()) {
+            throw new InvalidInputException(
+                    "models must be a list of model names or patterns such as \"team-*\", or [\"*\"] for every model");
+        }
+        return list.valueStream()
+                .map(value -> {
+                    String pattern = value.stringValue("");
+                    if (!pattern.equals("*")
+                            && !ModelSchema.NAME
+                                    .matcher(pattern.replaceFirst("\\*\\z", ""))
+                                    .matches()) {
+                        throw new InvalidInputException("models is " + value + "; expected " + ModelSchema.NAME_RULE
+                                + ", or the beginning of a name followed by *");
+                    }
+                    return pattern;
+                })
+                .distinct()
+                .toList();
     }
 
     /** A repeated request also waits for the fence and the grants, so that its 404 is as final as a 200. */
@@ -154,14 +282,7 @@ public final class CredentialRoutes {
             AdminRequest request, UnconfirmedChanges.Attempt attempt) {
         JsonNode body = request.parseBody();
         String name = parseName("name", body.path("name"));
-        if (!body.path("models").isArray() || body.path("models").isEmpty()) {
-            throw new InvalidInputException("models must be a list of model names, or [\"*\"] for every model");
-        }
-        List<String> models = body.path("models")
-                .valueStream()
-                .map(model -> model.stringValue("").equals("*") ? "*" : parseName("models", model))
-                .distinct()
-                .toList();
+        List<String> models = parsePatterns(body.path("models"));
         JsonNode tenant = body.path("tenant");
         JsonNode anyTenant = body.path("any_tenant");
         if (!tenant.isMissingNode() && !tenant.isString()) {
@@ -178,7 +299,14 @@ public final class CredentialRoutes {
                 .setTenant(tenant.isMissingNode() ? "" : Caller.validateTenant("tenant", tenant.stringValue()))
                 .setAnyTenant(anyTenant.booleanValue(false))
                 .build();
-        return writer.commitChange(request.author(), state -> {
+        String feature =
+                writer.getState().policy().getKeyCount() + unconfirmed.countRunning() > PolicySnapshot.MAX_REPEATED_KEYS
+                        ? "a key beyond the first " + PolicySnapshot.MAX_REPEATED_KEYS
+                        : models.stream().anyMatch(model -> model.length() > 1 && model.endsWith("*"))
+                                ? "a pattern in models"
+                                : "";
+        return checkFeature(feature)
+                .thenCompose(_ -> writer.commitChange(request.author(), WriteMode.PIPELINED, state -> {
                     PolicySnapshot policy = state.policy();
                     ClientKey existing = policy.findKey(name);
                     boolean repeated = existing != null && attempt.isUnshownSecret(existing.getKeySha256());
@@ -190,21 +318,29 @@ public final class CredentialRoutes {
                             MAX_KEYS);
                     return Objects.requireNonNull(Commands.createPolicyChange(
                                     policy,
-                                    policy.changeKeys(List.of(key), List.of()),
+                                    addKey(policy, key),
                                     request.author(),
                                     "create key " + name + " for " + models))
                             .setUnacknowledgedChange(attempt.createEntry().setSecretSha256(key.getKeySha256()));
-                })
+                }))
                 .thenApply(state -> new UnconfirmedChanges.Change(
                         state.policy().getRevision(),
                         Map.of("revision", state.policy().getRevision(), "name", name, "key", secret)));
+    }
+
+    /** A gateway of release 0.4.0 that returns takes a difference of the keys for all of them. It must still require a key. */
+    private static PolicySnapshot addKey(PolicySnapshot policy, ClientKey key) {
+        PolicySnapshot next = policy.changeKeys(List.of(key), List.of());
+        return next.getKeyCount() > PolicySnapshot.MAX_REPEATED_KEYS
+                ? next.replaceSettings(next.getSettings().toBuilder().setHasRevokedClientKey(true))
+                : next;
     }
 
     /** A repeated request also waits for the fence, so that its 404 is as final as a 200. */
     private CompletableFuture<?> revokeKey(AdminRequest request) {
         String name = request.getParameter("name");
         AtomicBoolean known = new AtomicBoolean();
-        return writer.commitAndAcknowledge(request.author(), state -> {
+        return writer.commitAndAcknowledge(request.author(), WriteMode.PIPELINED, state -> {
                     PolicySnapshot policy = state.policy();
                     known.set(policy.findKey(name) != null);
                     return known.get()

@@ -6,13 +6,17 @@ import com.dinvale.modelpool.api.proto.ForwardedReply;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.policy.TokenScopes;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Authorizes and runs admin calls on the leader. Thread-safe. */
@@ -20,6 +24,21 @@ public final class LeaderEndpoint {
     /** With these, a token is checked, and an operator finds the gateways that the verification waits for. */
     private static final Set<String> DIAGNOSTIC_PATHS =
             Set.of("/v1/gateways", "/v1/status", "/v1/utilization", "/v1/events", "/v1/store");
+
+    private static final Pattern MODEL_PATH = Pattern.compile("/v1/(?:pool/models|models|rollouts)/([^/]+)(?:/.*)?");
+
+    /** The other calls for a token that is limited to some models. They show and change only those. */
+    private static final Set<String> SCOPED_CALLS = Set.of(
+            "GET /v1/pool",
+            "PUT /v1/pool",
+            "GET /v1/pool/models",
+            "GET /v1/pool/revision",
+            "GET /v1/models",
+            "GET /v1/status",
+            "GET /v1/revocations",
+            "GET /v1/fence",
+            "GET /v1/store",
+            "POST /v1/store/grant");
 
     private final Executor loop;
     private final Executor executor;
@@ -87,13 +106,26 @@ public final class LeaderEndpoint {
         if (token == null) {
             throw new AdminException(401, "the bearer token is not valid");
         }
-        if (!token.getMayChange() && !call.getMethod().equals("GET")) {
+        if (!token.getMayChange()
+                && !token.getScope().getMayChange()
+                && !call.getMethod().equals("GET")) {
             throw new AdminException(
                     403,
                     "token '" + token.getName() + "' may only view; " + call.getMethod()
                             + " needs one with the role change");
         }
-        return new Author(token.getName(), token.getTokenSha256());
+        return new Author(token.getName(), token.getTokenSha256(), token.getScope());
+    }
+
+    /** A new route is closed to a token that is limited to some models, unless its path names one model. */
+    static void checkScope(Author author, String method, String path) {
+        Matcher modelPath = MODEL_PATH.matcher(path);
+        if (modelPath.matches()) {
+            TokenScopes.checkName(author, modelPath.group(1));
+        } else if (author.isScoped() && !SCOPED_CALLS.contains(method + " " + path)) {
+            throw new TokenScopes.ForbiddenException(
+                    author, "is limited to some models, and " + method + " " + path + " concerns the whole pool");
+        }
     }
 
     CompletableFuture<ForwardedReply> runRoute(RouteTable routes, ForwardedCall call, Author author) {
@@ -106,10 +138,11 @@ public final class LeaderEndpoint {
                     "no endpoint for " + call.getMethod() + " " + uri.rawPath()
                             + (methods.isEmpty() ? "" : "; its methods are " + methods));
         }
+        checkScope(author, call.getMethod(), uri.path());
         AdminRequest request = new AdminRequest(
                 author, match.parameters(), call.getIfMatch(), call.getBody().asReadOnlyByteBuffer());
         Supplier<CompletableFuture<ForwardedReply>> task = () ->
                 match.handler().handleRequest(request).thenApplyAsync(body -> Replies.createReply(200, body), executor);
-        return match.large() ? largeQueries.submitQuery(match, task) : task.get();
+        return match.large() ? largeQueries.submitQuery(List.of(match, author.scope()), task) : task.get();
     }
 }

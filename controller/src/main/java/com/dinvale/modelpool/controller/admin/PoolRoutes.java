@@ -22,6 +22,7 @@ import com.dinvale.modelpool.core.policy.EnvironmentApprovals;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.core.policy.ReserveCheck;
+import com.dinvale.modelpool.core.policy.TokenScopes;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads and changes the pool and single models. {@link LeaderEndpoint} has confirmed the leadership before a route runs. */
 public final class PoolRoutes {
     private static final String CHANGE_QUERY = "?dry_run&prune&reapprove&summary";
+
+    /** The decision on so many models takes the event loop a few milliseconds. */
+    private static final int MAX_PIPELINED_MODELS = 32;
 
     private final StateWriter writer;
     private final ArtifactLookup store;
@@ -71,6 +75,11 @@ public final class PoolRoutes {
             this(revision, changes, List.of());
         }
     }
+
+    record ModelsView(
+            long revision,
+            List<Map<String, Object>> models,
+            @Nullable String next) {}
 
     record HistoryView(long revision, String time, String author, String summary, List<String> changes) {}
 
@@ -107,7 +116,8 @@ public final class PoolRoutes {
     }
 
     public void registerRoutes(AdminRoutes routes) {
-        routes.addRoute("GET", "/v1/pool", _ -> getPool());
+        routes.addRoute("GET", "/v1/pool", request -> getPool(request.author()));
+        routes.addRoute("GET", "/v1/pool/models", this::listModels);
         routes.addRoute("GET", "/v1/pool/revision", this::getRevision);
         routes.addRoute("GET", "/v1/fence", _ -> {
             long revision = writer.getState().policy().getRevision();
@@ -137,7 +147,7 @@ public final class PoolRoutes {
                 "GET",
                 "/v1/revocations",
                 request -> CompletableFuture.completedFuture(
-                        Map.of("revocations", listRevocations(request.findParameter("digest")))));
+                        Map.of("revocations", listRevocations(request.author(), request.findParameter("digest")))));
         routes.addRoute(
                 "GET",
                 "/v1/rollouts/{model}",
@@ -145,15 +155,35 @@ public final class PoolRoutes {
     }
 
     /** Waits for the changes that are already decided, so that {@code artifacts gc} misses no approval whose lookup is old. */
-    private CompletableFuture<?> getPool() {
-        return writer.commitChange(Author.SYSTEM, _ -> null)
+    private CompletableFuture<?> getPool(Author author) {
+        return writer.commitChange(Author.SYSTEM, WriteMode.PIPELINED, _ -> null)
                 .thenApplyAsync(
                         state -> new PoolFile(
                                         OptionalLong.of(state.policy().getRevision()),
-                                        state.policy().listModels(),
-                                        state.policy().getSettings().getTenantsList())
+                                        author.isScoped()
+                                                ? state.policy().listModelPage(author::mayAccess, PoolFile.MAX_MODELS)
+                                                : state.policy().listModels(),
+                                        author.isScoped()
+                                                ? List.of()
+                                                : state.policy().getSettings().getTenantsList())
                                 .formatTree(),
                         executor);
+    }
+
+    private CompletableFuture<?> listModels(AdminRequest request) {
+        PolicySnapshot policy = writer.getState().policy();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Page<ModelPolicy> page =
+                            Page.selectPage(request, 1000, policy::listModelPage, ModelPolicy::getName);
+                    return new ModelsView(
+                            policy.getRevision(),
+                            page.entries().stream()
+                                    .map(model -> ModelEntry.formatTree(model, termStartRevision))
+                                    .toList(),
+                            page.next());
+                },
+                executor);
     }
 
     private CompletableFuture<?> getRevision(AdminRequest request) {
@@ -175,9 +205,10 @@ public final class PoolRoutes {
                 .toList();
     }
 
-    private List<RevocationView> listRevocations(@Nullable String digest) {
+    private List<RevocationView> listRevocations(Author author, @Nullable String digest) {
         return writer.getState().message().getRevocationsList().stream()
                 .filter(revocation -> digest == null || revocation.getDigest().equals(digest))
+                .filter(revocation -> author.mayAccess(revocation.getModel()))
                 .map(revocation ->
                         new RevocationView(revocation.getRevision(), revocation.getModel(), revocation.getDigest()))
                 .toList();
@@ -328,13 +359,13 @@ public final class PoolRoutes {
 
     private CompletableFuture<UnconfirmedChanges.Change> checkAndCommit(
             Submission submission, PoolChange requested, ReplicatedState state) {
+        TokenScopes.checkNames(submission.request().author(), requested);
         requested.checkPreconditions(state.policy(), state.message().getRevocationsList());
         RuntimeDetection detection = RuntimeDetection.detectRuntimes(
                 requested.models(), state.policy(), submission.entry() == null, store::inspectArtifacts);
         PoolChange change = requested.withModels(detection.models());
         SchemaCheck.checkMembers(state.policy(), change.models(), memberPoller);
-        return CompletableFuture.completedFuture(change)
-                .thenComposeAsync(_ -> lookUpAndCommit(submission, change, Set.of()), loop)
+        return lookUpAndCommit(submission, change, state.policy(), Set.of())
                 .thenApply(done -> done.reply() instanceof ChangeResult result
                         ? new UnconfirmedChanges.Change(
                                 done.revision(),
@@ -344,8 +375,7 @@ public final class PoolRoutes {
 
     /** Looks up the digests of {@code change} that it approves anew for any model, and {@code requiredDigests}. */
     private CompletableFuture<UnconfirmedChanges.Change> lookUpAndCommit(
-            Submission submission, PoolChange change, Set<String> requiredDigests) {
-        PolicySnapshot current = writer.getState().policy();
+            Submission submission, PoolChange change, PolicySnapshot current, Set<String> requiredDigests) {
         List<String> digests = Stream.concat(
                         change.models().stream()
                                 .flatMap(model -> ModelSchema.listDigests(model).stream()
@@ -356,10 +386,8 @@ public final class PoolRoutes {
                 .toList();
         long startNanos = clock.getAsLong();
         return store.findArtifacts(digests)
-                .thenComposeAsync(
-                        found -> commitPool(
-                                submission, change, new ArtifactLookup.Result(Set.copyOf(digests), found, startNanos)),
-                        loop);
+                .thenApply(found -> new ArtifactLookup.Result(Set.copyOf(digests), found, startNanos))
+                .thenComposeAsync(lookup -> commitPool(submission, change, lookup), loop);
     }
 
     private CompletableFuture<UnconfirmedChanges.Change> commitPool(
@@ -367,14 +395,17 @@ public final class PoolRoutes {
         AdminRequest request = submission.request();
         UnacknowledgedChange entry = submission.entry();
         List<String> changes = new ArrayList<>();
-        return writer.commitChange(request.author(), state -> {
+        return writer.commitChange(request.author(), selectMode(change), state -> {
                     PolicySnapshot current = state.policy();
                     change.checkPreconditions(current, state.message().getRevocationsList());
                     PolicySnapshot next =
                             change.applyModels(current, lookup.collectArtifacts(change, current, clock.getAsLong()));
 
+                    TokenScopes.checkGrant(request.author(), current, next);
                     if (next.compareModels(current).changed().stream().anyMatch(PolicySnapshot::hasReserve)) {
-                        reserveCheck.accept(state, next.listReservedModels());
+                        List<ModelPolicy> reserved = next.listReservedModels();
+                        CompletableFuture.runAsync(() -> reserveCheck.accept(state, reserved), loop)
+                                .join();
                     }
                     changes.addAll(PoolDiff.describeChanges(current, next));
                     StateCommand.Builder command = Commands.createPolicyChange(
@@ -397,7 +428,8 @@ public final class PoolRoutes {
                         new ChangeResult(selectRevision(state.policy(), change.scope()), changes)))
                 .exceptionallyCompose(failure -> switch (Futures.unwrapFailure(failure)) {
                     case ArtifactLookup.IncompleteException incomplete ->
-                        lookUpAndCommit(submission, change, incomplete.getRequiredDigests());
+                        lookUpAndCommit(
+                                submission, change, writer.getState().policy(), incomplete.getRequiredDigests());
                     case ReserveCheck.CapacityException _
                     when clock.getAsLong() - termStartNanos
                             < SESSIONS.workerConnectTimeout().toNanos() ->
@@ -408,6 +440,16 @@ public final class PoolRoutes {
                                                 ADMIN.capacityRetryDelay().toMillis(), TimeUnit.MILLISECONDS, loop));
                     default -> CompletableFuture.failedFuture(failure);
                 });
+    }
+
+    /** The check of a reserve reads the planner, which knows only committed policies. */
+    private static WriteMode selectMode(PoolChange change) {
+        return change.scope() instanceof ChangeScope.WholePool
+                        || change.models().size() > MAX_PIPELINED_MODELS
+                        || !change.tenants().isEmpty()
+                        || change.models().stream().anyMatch(PolicySnapshot::hasReserve)
+                ? WriteMode.BACKGROUND
+                : WriteMode.PIPELINED;
     }
 
     /** Returns the revision that the next change of the same scope takes as {@code If-Match}. */

@@ -7,6 +7,7 @@ import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.PoolChange;
+import com.dinvale.modelpool.core.policy.TokenScopes;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -36,6 +37,7 @@ final class Replies {
             case AdminException refusal -> refusal.getStatus();
             case InvalidInputException _ -> 400;
             case Author.RevokedException _ -> 401;
+            case TokenScopes.ForbiddenException _ -> 403;
             case PoolChange.StaleRevisionException _ -> 412;
             case ChangeRefusedException _ -> 409;
             case OperationFailedException _ -> 503;

@@ -12,6 +12,8 @@ import java.util.function.Supplier;
 
 /** Refuses a setting that a controller of an older release would drop at its first change as leader, or a gateway ignore. */
 final class SchemaCheck {
+    private static final int LARGE_POOL_VERSION = 2;
+
     private SchemaCheck() {}
 
     /** Calls {@code poller}, which blocks and returns each node's schema version, only if {@code models} adds a setting that not every release knows. */
@@ -26,6 +28,24 @@ final class SchemaCheck {
                 }
             }
         }
+        if (current.getModelCount() <= PolicySnapshot.MAX_COMPATIBLE_MODELS
+                && current.getModelCount()
+                                + models.stream()
+                                        .filter(model -> !current.hasModel(model.getName()))
+                                        .count()
+                        > PolicySnapshot.MAX_COMPATIBLE_MODELS) {
+            versionsByPath.put(
+                    "a pool of over " + PolicySnapshot.MAX_COMPATIBLE_MODELS + " models", LARGE_POOL_VERSION);
+        }
+        checkVersions(versionsByPath, poller);
+    }
+
+    /** Refuses {@code feature} unless every node can hold a large pool and knows the scopes of tokens and keys. Blocks. */
+    static void checkFeature(String feature, Supplier<Map<String, Integer>> poller) {
+        checkVersions(Map.of(feature, LARGE_POOL_VERSION), poller);
+    }
+
+    private static void checkVersions(Map<String, Integer> versionsByPath, Supplier<Map<String, Integer>> poller) {
         if (versionsByPath.isEmpty()) {
             return;
         }

@@ -26,15 +26,21 @@ public interface StateWriter {
      * that state no longer has the token of {@code author}.
      */
     CompletableFuture<ReplicatedState> commitChange(
-            Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision);
+            Author author, WriteMode mode, Function<ReplicatedState, StateCommand.@Nullable Builder> decision);
+
+    /** As the other overload, in the mode that is safe for any decision. */
+    default CompletableFuture<ReplicatedState> commitChange(
+            Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+        return commitChange(author, WriteMode.EXCLUSIVE, decision);
+    }
 
     /** Completes when {@code revision} may be acknowledged; fails if the gateways do not allow that in time. */
     CompletableFuture<Void> awaitAcknowledgement(long revision);
 
     /** Commits as {@link #commitChange} does, and completes when the result may be acknowledged. */
     default CompletableFuture<ReplicatedState> commitAndAcknowledge(
-            Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
-        return commitChange(author, decision)
+            Author author, WriteMode mode, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+        return commitChange(author, mode, decision)
                 .thenCompose(state ->
                         awaitAcknowledgement(state.policy().getRevision()).thenApply(_ -> state));
     }
@@ -43,6 +49,7 @@ public interface StateWriter {
     default CompletableFuture<Long> changePolicy(Author author, String summary, UnaryOperator<Policy> change) {
         return commitAndAcknowledge(
                         author,
+                        WriteMode.EXCLUSIVE,
                         state -> Commands.createSettingsChange(
                                 state.policy(), change.apply(state.policy().getSettings()), author, summary))
                 .thenApply(state -> state.policy().getRevision());

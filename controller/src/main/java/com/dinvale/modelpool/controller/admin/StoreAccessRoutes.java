@@ -113,7 +113,7 @@ public final class StoreAccessRoutes {
 
     /** Reads the state after the changes that are already decided, and fails if it lacks the token of {@code author}. */
     private CompletableFuture<ReplicatedState> readSettledState(Author author) {
-        return writer.readState().thenCompose(_ -> writer.commitChange(author, _ -> null));
+        return writer.readState().thenCompose(_ -> writer.commitChange(author, WriteMode.PIPELINED, _ -> null));
     }
 
     private CompletableFuture<String> requestGrant(StoreGrant.Access access) {

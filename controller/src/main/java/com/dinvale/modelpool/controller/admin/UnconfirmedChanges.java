@@ -48,6 +48,10 @@ final class UnconfirmedChanges {
         this.writer = writer;
     }
 
+    int countRunning() {
+        return runningHashes.size();
+    }
+
     /** Calls {@code committer}, and completes with the acknowledged reply. {@code body} is equal in identical requests. */
     CompletableFuture<?> runChange(
             AdminRequest request, ByteBuffer body, Function<Attempt, CompletableFuture<Change>> committer) {
@@ -67,7 +71,9 @@ final class UnconfirmedChanges {
         return findEntry(writer.getState(), hash).isEmpty()
                 ? CompletableFuture.completedFuture(writer.getState())
                 : writer.commitChange(
-                        Author.SYSTEM, _ -> StateCommand.newBuilder().setAcknowledgedRequestSha256(hash));
+                        Author.SYSTEM,
+                        WriteMode.PIPELINED,
+                        _ -> StateCommand.newBuilder().setAcknowledgedRequestSha256(hash));
     }
 
     private static Optional<UnacknowledgedChange> findEntry(ReplicatedState state, ByteString hash) {

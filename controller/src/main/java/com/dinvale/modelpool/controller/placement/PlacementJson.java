@@ -7,6 +7,8 @@ import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
 import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import java.time.Instant;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -19,7 +21,8 @@ final class PlacementJson {
         return JsonNodeFactory.instance.objectNode();
     }
 
-    static ObjectNode createWorker(WorkerView worker, boolean withReplicas) {
+    /** Lists the replicas of the models that pass {@code modelFilter}; with null, omits that list. */
+    static ObjectNode createWorker(WorkerView worker, @Nullable Predicate<String> modelFilter) {
         ObjectNode json = createObject()
                 .put("id", worker.id())
                 .put("live", worker.live())
@@ -32,11 +35,14 @@ final class PlacementJson {
                 .put("memory_bytes", worker.spec().getMemoryBytes())
                 .put("max_models", worker.spec().getMaxModels());
         new TreeMap<>(worker.spec().getLabelsMap()).forEach(json.putObject("labels")::put);
-        if (!withReplicas) {
+        if (modelFilter == null) {
             return json;
         }
         ArrayNode replicas = json.putArray("replicas");
         for (ReplicaStatus replica : worker.replicas()) {
+            if (!modelFilter.test(replica.getModel())) {
+                continue;
+            }
             replicas.addObject()
                     .put("model", replica.getModel())
                     .put("digest", replica.getDigest())

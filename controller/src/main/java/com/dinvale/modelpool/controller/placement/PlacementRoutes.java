@@ -1,9 +1,11 @@
 package com.dinvale.modelpool.controller.placement;
 
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.controller.admin.AdminException;
 import com.dinvale.modelpool.controller.admin.AdminRequest;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
+import com.dinvale.modelpool.controller.admin.Page;
 import com.dinvale.modelpool.controller.admin.StateWriter;
 import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.core.leader.LeaderCore;
@@ -20,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,7 @@ final class PlacementRoutes {
     private final StateWriter writer;
     private final Planner planner;
     private final LeaderCore core;
+    private final Executor loop;
 
     record StatusView(
             long revision,
@@ -51,9 +55,13 @@ final class PlacementRoutes {
 
     record CordonReply(long revision, List<String> workers) {}
 
-    record ModelsView(int modelCount, Iterator<ModelView> models) {}
+    record ModelsView(
+            int modelCount,
+            Iterator<ModelView> models,
+            @Nullable String next) {}
 
     PlacementRoutes(LeaderContext context, StateWriter writer, LeaderCore core) {
+        loop = context.getLoop();
         this.writer = writer;
         this.context = context;
         this.core = core;
@@ -62,7 +70,7 @@ final class PlacementRoutes {
 
     void registerRoutes(AdminRoutes routes) {
         routes.addLargeQuery("/v1/status", request -> CompletableFuture.completedFuture(getStatus(request)));
-        routes.addLargeQuery("/v1/models", request -> CompletableFuture.completedFuture(listModels(request)));
+        routes.addLargeQuery("/v1/models", this::listModels);
         addQuery(routes, "/v1/models/{name}", request -> describeModel(request.getParameter("name")));
         addQuery(
                 routes,
@@ -94,21 +102,43 @@ final class PlacementRoutes {
                 context.getPolicy().getRevision(),
                 context.getLeaderId(),
                 planner.isSettled() && failingModels.isEmpty(),
-                failingModels,
+                failingModels.stream().filter(request.author()::mayAccess).toList(),
                 context.findGatewayWaitCause().orElse(null),
                 planner.createInspector().listZoneRisks(),
                 planner.createInspector().describePrefetches(),
                 workers.stream()
-                        .map(worker -> PlacementJson.createWorker(worker, withReplicas))
+                        .map(worker ->
+                                PlacementJson.createWorker(worker, withReplicas ? request.author()::mayAccess : null))
                         .iterator());
     }
 
-    private ModelsView listModels(AdminRequest request) {
-        List<ModelView> models = planner.createInspector().listModels();
-        Stream<ModelView> selected = request.findParameter("notable") == null
-                ? models.stream()
-                : models.stream().sorted(MOST_NOTABLE_FIRST).limit(request.getLong("notable", 0));
-        return new ModelsView(models.size(), selected.iterator());
+    /** With {@code notable}, the models in use compete with one page of the others, so the idle ones are not all described. */
+    private CompletableFuture<ModelsView> listModels(AdminRequest request) {
+        PolicySnapshot policy = context.getPolicy();
+        boolean notable = request.findParameter("notable") != null;
+        int limit = Math.clamp(request.getLong("notable", Page.MAX_LIMIT), 0, Page.MAX_LIMIT);
+        return CompletableFuture.supplyAsync(
+                        () -> Page.selectPage(request, Math.max(1, limit), policy::listModelNamePage, name -> name),
+                        Thread::startVirtualThread)
+                .thenApplyAsync(
+                        page -> {
+                            ClusterInspector inspector = planner.createInspector();
+                            Stream<ModelView> models = notable
+                                    ? inspector
+                                            .listModels(Stream.concat(
+                                                            inspector
+                                                                    .streamNotableNames()
+                                                                    .filter(request.author()::mayAccess),
+                                                            page.entries().stream())
+                                                    .distinct())
+                                            .stream()
+                                            .sorted(MOST_NOTABLE_FIRST)
+                                            .limit(limit)
+                                    : inspector.listModels(page.entries().stream()).stream();
+                            return new ModelsView(
+                                    policy.getModelCount(), models.iterator(), notable ? null : page.next());
+                        },
+                        loop);
     }
 
     private static boolean needsAttention(ModelView model) {
@@ -133,7 +163,7 @@ final class PlacementRoutes {
     }
 
     private ObjectNode describeWorker(String id) {
-        return PlacementJson.createWorker(getWorker(id), true)
+        return PlacementJson.createWorker(getWorker(id), _ -> true)
                 .put("vacated", planner.createInspector().isVacated(id));
     }
 

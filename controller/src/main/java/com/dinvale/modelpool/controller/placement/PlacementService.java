@@ -12,6 +12,7 @@ import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
 import com.dinvale.modelpool.controller.admin.Commands;
 import com.dinvale.modelpool.controller.admin.StateWriter;
+import com.dinvale.modelpool.controller.admin.WriteMode;
 import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.controller.service.LeaderService;
 import com.dinvale.modelpool.controller.service.NodeSession;
@@ -187,6 +188,7 @@ public final class PlacementService implements LeaderService {
         public void commitWorkerChanges(WorkerDirectory changes) {
             writer.commitChange(
                     Author.SYSTEM,
+                    WriteMode.PIPELINED,
                     state -> changes.getRemovedWorkerIdsCount() == 0
                                     && new HashSet<>(state.message().getWorkersList())
                                             .containsAll(changes.getAddedList())
@@ -213,8 +215,8 @@ public final class PlacementService implements LeaderService {
         public void commitRollouts(List<RolloutProposal> proposals, Runnable onEnded) {
             // As for an operator's change, a log that may have lost revisions must not reuse their numbers.
             writer.readVerifiedState()
-                    .thenCompose(
-                            _ -> writer.commitChange(Author.SYSTEM, state -> createProgressCommand(state, proposals)))
+                    .thenCompose(_ -> writer.commitChange(
+                            Author.SYSTEM, WriteMode.PIPELINED, state -> createProgressCommand(state, proposals)))
                     .whenComplete((_, _) -> onEnded.run());
         }
 

@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.StateFiles;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -17,6 +18,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.TransactionContext;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class PolicyStateMachine extends BaseStateMachine {
     private static final Message ACCEPTED = Message.valueOf("accepted");
 
+    private static final int REPLAY_BYTES_PER_ENTRY = 16 << 10;
+
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final RecentPolicies recentPolicies = new RecentPolicies();
     private Path snapshotDirectory = Path.of("");
@@ -40,6 +44,9 @@ final class PolicyStateMachine extends BaseStateMachine {
     private volatile ReplicatedState state;
     private volatile @Nullable Throwable logFailure;
     private volatile boolean reloading;
+
+    /** The size of a snapshot that takes as long to load as the entries since the last one take to replay. */
+    private long replayBytes;
     /** The thread that applies entries, from the end of its {@link #reinitialize} to its next call. */
     private volatile @Nullable Thread reloadThread;
 
@@ -61,7 +68,7 @@ final class PolicyStateMachine extends BaseStateMachine {
     static @Nullable ReplicatedState applyEntry(ReplicatedState state, LogEntryProto entry) throws IOException {
         StateCommand command = StateCommand.parseFrom(
                 entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
-        return state.acceptsCommand(command, entry.getTerm()) ? state.applyCommand(command) : null;
+        return state.applyEntry(command, entry.getTerm());
     }
 
     @Override
@@ -76,10 +83,16 @@ final class PolicyStateMachine extends BaseStateMachine {
         }
         if (next != null) {
             if (next.policy().getRevision() != state.policy().getRevision()) {
-                recentPolicies.addPolicy(next.policy(), entry.getSerializedSize());
+                recentPolicies.addPolicy(
+                        next.policy(),
+                        entry.getSerializedSize()
+                                + state.message().getCommandPartsList().stream()
+                                        .mapToLong(ByteString::size)
+                                        .sum());
             }
             state = next;
         }
+        replayBytes += REPLAY_BYTES_PER_ENTRY + entry.getSerializedSize();
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(next == null ? Message.EMPTY : ACCEPTED);
     }
@@ -174,13 +187,17 @@ final class PolicyStateMachine extends BaseStateMachine {
         }
     }
 
-    /** Runs on the thread that applies entries. */
+    /** Runs on the thread that applies entries. A large policy is written only once that shortens a restart. */
     @Override
     public long takeSnapshot() throws IOException {
+        if (replayBytes < state.policy().getSizeBytes()) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
         TermIndex applied = getLastAppliedTermIndex();
         Path file =
                 storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
-        StateFiles.writeMessage(file, state.createSnapshot(applied.getIndex()));
+        StateFiles.writeStream(file, output -> state.writeSnapshot(applied.getIndex(), output));
+        replayBytes = 0;
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, null), applied));
         return applied.getIndex();
     }

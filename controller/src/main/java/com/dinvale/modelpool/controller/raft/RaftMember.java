@@ -54,6 +54,9 @@ public final class RaftMember implements AutoCloseable {
     static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf("16MB");
     static final SizeInBytes SEGMENT_SIZE = SizeInBytes.valueOf("1MB");
 
+    /** Of a command that exceeds {@link #MAX_ENTRY_SIZE}. */
+    private static final int PART_BYTES = 512 << 10;
+
     private final String id;
     private final RaftGroupSpec group;
     private final PeerNetwork network;
@@ -147,7 +150,7 @@ public final class RaftMember implements AutoCloseable {
         RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
         // Each reply shows that a slow link still works.
         RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("128KB"));
-        RaftServerConfigKeys.Log.Appender.setBufferElementLimit(properties, 16);
+        RaftServerConfigKeys.Log.Appender.setBufferElementLimit(properties, 128);
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE.getSize() + 1024));
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SEGMENT_SIZE);
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SEGMENT_SIZE);
@@ -286,16 +289,30 @@ public final class RaftMember implements AutoCloseable {
 
     /** Completes with the log index once {@code command} is applied here. After a failure, the outcome is unknown. */
     public CompletableFuture<Long> commitCommand(StateCommand.Builder command) {
-        byte[] entry =
-                command.setFormatVersion(ReplicatedState.FORMAT_VERSION).build().toByteArray();
+        ByteString entry =
+                command.setFormatVersion(ReplicatedState.FORMAT_VERSION).build().toByteString();
+        if (entry.size() <= MAX_ENTRY_SIZE.getSize() - PART_BYTES / 2) {
+            return appendEntry(entry);
+        }
+        // One part at a time, so that the followers get heartbeats in between.
+        CompletableFuture<Long> committed = CompletableFuture.completedFuture(0L);
+        for (StateCommand part : ReplicatedState.splitCommand(entry, command.getTerm(), PART_BYTES)) {
+            committed = committed.thenComposeAsync(_ -> appendEntry(part.toByteString()), Thread::startVirtualThread);
+        }
+        return committed;
+    }
+
+    /** Ratis has given the entry its index when this returns. */
+    private CompletableFuture<Long> appendEntry(ByteString entry) {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(server.getId())
                 .setGroupId(division.getMemberId().getGroupId())
                 .setCallId(callIds.incrementAndGet())
                 .setType(RaftClientRequest.writeRequestType())
-                .setMessage(Message.valueOf(
-                        org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations.unsafeWrap(entry)))
+                .setMessage(
+                        Message.valueOf(org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations.unsafeWrap(
+                                entry.asReadOnlyByteBuffer())))
                 .build();
         try {
             return server.submitClientRequestAsync(request).thenApply(reply -> {

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.policy.Author;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 
 /**
@@ -20,6 +21,9 @@ public interface LeaderContext {
     String getLeaderId();
 
     Scheduler getScheduler();
+
+    /** Returns the event loop, for any thread. */
+    Executor getLoop();
 
     PolicySnapshot getPolicy();
 

@@ -38,6 +38,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class StoreMaintenance implements LeaderService {
     private static final Duration CHECK_PERIOD = Duration.ofSeconds(10);
+
+    /** A check lists the whole store, at about 20 microseconds for each artifact. This keeps it to 1% of a core. */
+    private static final Duration CHECK_PERIOD_PER_MODEL = Duration.ofMillis(2);
+
     private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(15);
     /** An upload may take {@link #UPLOAD_TIMEOUT} plus the time that it needs at this rate, before another worker is asked. */
     private static final long UPLOAD_BYTES_PER_SECOND = 10 << 20;
@@ -84,6 +88,7 @@ public final class StoreMaintenance implements LeaderService {
             return;
         }
         ReplicatedState state = writer.getState();
+
         CompletableFuture.supplyAsync(
                         () -> {
                             store.registerCluster(registrationId);
@@ -100,7 +105,11 @@ public final class StoreMaintenance implements LeaderService {
                             }
                             // S3 keeps its own copies, so one registration is enough.
                             if (failure != null || store instanceof StoreClient) {
-                                loop.schedule(CHECK_PERIOD.toNanos(), this::checkStore);
+                                long pacedNanos = failure == null && attemptsByDigest.isEmpty()
+                                        ? CHECK_PERIOD_PER_MODEL.toNanos()
+                                                * state.policy().getModelCount()
+                                        : 0;
+                                loop.schedule(Math.max(CHECK_PERIOD.toNanos(), pacedNanos), this::checkStore);
                             }
                         },
                         loop);

@@ -168,7 +168,7 @@ class ApprovalRaceTest implements StateWriter {
 
     @Override
     public CompletableFuture<ReplicatedState> commitChange(
-            Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+            Author author, WriteMode mode, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     StateCommand.Builder command = decision.apply(state);

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.controller.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.dinvale.modelpool.api.format.DetectedModel;
 import com.dinvale.modelpool.api.format.Inspection;
@@ -12,6 +13,7 @@ import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.TokenScope;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.PoolChange.StaleRevisionException;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
@@ -19,7 +21,9 @@ import com.dinvale.modelpool.core.policy.ReserveCheck;
 import com.dinvale.modelpool.core.rollout.RolloutCommands;
 import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +47,8 @@ class ModelRoutesTest implements StateWriter {
     private StateCommand lastPolicyCommand;
     private boolean confirmed = true;
     private boolean storeDelayed;
+    private Author author = Author.ROOT;
+    private boolean reservesFit;
     private long clockNanos;
 
     @BeforeEach
@@ -73,7 +79,9 @@ class ModelRoutesTest implements StateWriter {
                         this,
                         store,
                         (_, _) -> {
-                            throw new ReserveCheck.CapacityException("no workers");
+                            if (!reservesFit) {
+                                throw new ReserveCheck.CapacityException("no workers");
+                            }
                         },
                         Map::of,
                         Runnable::run,
@@ -156,6 +164,113 @@ class ModelRoutesTest implements StateWriter {
                         .at("/warnings/0")
                         .asString())
                 .contains("models[c] will not load", "is a RAR archive; expected an .onnx");
+    }
+
+    @Test
+    void pagesCoverTheMatchingModelsOnceInTheOrderOfTheirNames() {
+        sendRequest("PUT", "/v1/pool?merge", "", formatPool(formatModel("ab", 'a', 1), formatModel("aa", 'a', 1)));
+
+        JsonNode first = sendRequest("GET", "/v1/pool/models?prefix=a&limit=2", "", "");
+        JsonNode second = sendRequest(
+                "GET",
+                "/v1/pool/models?prefix=a&limit=2&after=" + first.path("next").asString(),
+                "",
+                "");
+
+        assertThat(first.findValuesAsString("name")).containsExactly("a", "aa");
+        assertThat(second.findValuesAsString("name")).containsExactly("ab");
+        assertThat(second.path("next").isNull()).isTrue();
+        assertThatThrownBy(() -> sendRequest("GET", "/v1/pool/models?limit=0", "", ""))
+                .hasMessageContaining("expected 1 to 20000");
+    }
+
+    private void limitAuthor(TokenScope.Builder scope) {
+        author = new Author("team", ByteString.EMPTY, scope.addModels("a*").build());
+    }
+
+    private void assertForbidden(String method, String uri, String body, String cause) {
+        Throwable failure = catchThrowable(() -> sendRequest(method, uri, "", body));
+        assertThat(Replies.convertFailure(failure).getStatus()).isEqualTo(403);
+        assertThat(failure).hasMessageContaining(cause);
+    }
+
+    private static String addFields(String model, String fields) {
+        return "{" + fields + "," + model.substring(1);
+    }
+
+    @Test
+    void limitedTokenSeesAndChangesOnlyItsModels() {
+        limitAuthor(TokenScope.newBuilder());
+
+        sendRequest("PUT", "/v1/pool/models/a2", "", formatModel("a2", 'c', 1));
+        sendRequest("DELETE", "/v1/pool/models/a", "", "");
+
+        assertThat(sendRequest("GET", "/v1/pool", "", "").findValuesAsString("name"))
+                .containsExactly("a2");
+        assertThat(sendRequest("GET", "/v1/pool/models", "", "").findValuesAsString("name"))
+                .containsExactly("a2");
+        assertForbidden("GET", "/v1/pool/models/b", "", "do not match 'b'");
+        assertForbidden("DELETE", "/v1/pool/models/%62", "", "do not match 'b'");
+        assertForbidden(
+                "PUT",
+                "/v1/pool?merge",
+                formatPool(formatModel("a3", 'c', 1), formatModel("b", 'b', 9)),
+                "do not match 'b'");
+        assertForbidden("PUT", "/v1/pool?prune", formatPool(formatModel("a2", 'c', 1)), "use merge");
+        assertForbidden("PUT", "/v1/pool?merge", "{\"tenants\": [{\"name\": \"t\"}]}", "cannot set tenants");
+        for (String path : List.of("/v1/tokens", "/v1/keys", "/v1/members", "/v1/workers/w/drain")) {
+            assertForbidden("POST", path, "", "concerns the whole pool");
+        }
+        assertForbidden("GET", "/v1/snapshot", "", "concerns the whole pool");
+        assertThat(state.policy().listModelNames()).containsExactly("b", "a2");
+    }
+
+    @Test
+    void limitedTokenRaisesNothingBeyondItsGrant() {
+        reservesFit = true;
+        String critical = "\"priority\":\"critical\",\"deadline\":\"1s\",\"reserve\":{\"slots\":3,\"replicas\":1}";
+        sendRequest("PUT", "/v1/pool/models/a", "", addFields(formatModel("a", 'a', 1), critical));
+        sendRequest("PUT", "/v1/pool/models/b", "", addFields(formatModel("b", 'b', 1), critical));
+        limitAuthor(TokenScope.newBuilder().setMaxReserveSlots(2).setMaxReserveReplicas(2));
+
+        // What an operator has granted stays.
+        sendRequest("PUT", "/v1/pool/models/a", "", addFields(formatModel("a", 'a', 5), critical));
+        sendRequest(
+                "PUT", "/v1/pool/models/a2", "", addFields(formatModel("a2", 'c', 1), "\"reserve\":{\"replicas\":1}"));
+
+        String model = formatModel("a3", 'c', 1);
+        assertForbidden("PUT", "/v1/pool/models/a3", addFields(model, critical), "max_priority is standard");
+        assertForbidden(
+                "PUT",
+                "/v1/pool/models/a3",
+                addFields(model, "\"reserve\":{\"replicas\":1}"),
+                "to 3; its max_reserve_replicas is 2");
+        assertForbidden(
+                "PUT",
+                "/v1/pool/models/a3",
+                addFields(model, "\"reserve\":{\"slots\":0.5}"),
+                "to 3.5; its max_reserve_slots is 2");
+    }
+
+    @Test
+    void commandInPartsTakesEffectWithItsLastPartAndOnlyIfNoneIsMissing() throws IOException {
+        ReplicatedState before = state;
+        sendRequest("PUT", "/v1/pool/models/c", "", formatModel("c", 'c', 1));
+        ByteString entry = lastPolicyCommand.toBuilder()
+                .setFormatVersion(ReplicatedState.FORMAT_VERSION)
+                .build()
+                .toByteString();
+        List<StateCommand> parts = ReplicatedState.splitCommand(entry, 7, entry.size() / 3 + 1);
+
+        ReplicatedState abandoned = before.applyEntry(parts.get(0), 7).applyEntry(parts.get(1), 7);
+        ReplicatedState restarted = abandoned.applyEntry(parts.get(0), 7);
+
+        assertThat(abandoned.policy()).isSameAs(before.policy());
+        assertThat(abandoned.applyEntry(parts.get(2), 8)).isNull();
+        assertThat(restarted.applyEntry(parts.get(2), 7)).isNull();
+        ReplicatedState complete = restarted.applyEntry(parts.get(1), 7).applyEntry(parts.get(2), 7);
+        assertThat(complete.policy().toPolicy()).isEqualTo(state.policy().toPolicy());
+        assertThat(complete.message().getCommandPartsList()).isEmpty();
     }
 
     @Test
@@ -332,9 +447,9 @@ class ModelRoutesTest implements StateWriter {
     }
 
     private CompletableFuture<?> startRequest(String method, String uri, String ifMatch, String body) {
+        LeaderEndpoint.checkScope(author, method, new QueryStringDecoder(uri).path());
         RouteTable.Match match = routes.findRoute(method, new QueryStringDecoder(uri));
-        return match.handler()
-                .handleRequest(new AdminRequest(Author.ROOT, match.parameters(), ifMatch, UTF_8.encode(body)));
+        return match.handler().handleRequest(new AdminRequest(author, match.parameters(), ifMatch, UTF_8.encode(body)));
     }
 
     @Override
@@ -349,7 +464,7 @@ class ModelRoutesTest implements StateWriter {
 
     @Override
     public CompletableFuture<ReplicatedState> commitChange(
-            Author author, Function<ReplicatedState, StateCommand.Builder> decision) {
+            Author author, WriteMode mode, Function<ReplicatedState, StateCommand.Builder> decision) {
         return readState().thenApply(decision).thenApply(command -> {
             if (command != null) {
                 lastPolicyCommand = command.hasPolicyUpdate() ? command.build() : lastPolicyCommand;

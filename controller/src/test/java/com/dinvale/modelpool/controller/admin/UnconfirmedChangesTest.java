@@ -108,7 +108,7 @@ class UnconfirmedChangesTest implements StateWriter {
 
     private void beginTerm() {
         routes = new RouteTable();
-        new CredentialRoutes(this, null).registerRoutes(routes);
+        new CredentialRoutes(this, null, Map::of, Runnable::run, Runnable::run).registerRoutes(routes);
     }
 
     private CompletableFuture<?> sendRequest(String method, String path) {
@@ -128,7 +128,7 @@ class UnconfirmedChangesTest implements StateWriter {
 
     @Override
     public CompletableFuture<ReplicatedState> commitChange(
-            Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+            Author author, WriteMode mode, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
         return readState().thenApply(decision).thenApply(command -> state = state.applyCommand(command.build()));
     }
 

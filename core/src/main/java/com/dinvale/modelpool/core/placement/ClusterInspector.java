@@ -100,10 +100,17 @@ public final class ClusterInspector {
         return occupancy == null ? null : describeWorker(occupancy);
     }
 
-    public List<ModelView> listModels() {
-        return state.getPolicy().listModels().stream()
-                .map(model -> describeModel(Objects.requireNonNull(state.findModel(model.getName())), false))
+    /** Describes those of {@code names} that the policy has. */
+    public List<ModelView> listModels(Stream<String> names) {
+        return names.map(state::findModel)
+                .filter(Objects::nonNull)
+                .map(model -> describeModel(model, false))
                 .toList();
+    }
+
+    /** Returns the models that are in use, are critical, or have had a canary or a failure. */
+    public Stream<String> streamNotableNames() {
+        return state.streamNotableModels().map(ModelState::getName);
     }
 
     public @Nullable ModelView findModel(String name) {

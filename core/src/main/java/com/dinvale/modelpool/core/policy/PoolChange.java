@@ -62,6 +62,15 @@ public record PoolChange(
                     + String.join(", ", dropped.stream().limit(10).toList()) + (dropped.size() > 10 ? ", ..." : "")
                     + "); dropping a model needs prune");
         }
+        long modelCount = current.getModelCount()
+                - dropped.size()
+                + models.stream()
+                        .filter(model -> !current.hasModel(model.getName()))
+                        .count();
+        if (modelCount > PoolFile.MAX_MODELS) {
+            throw new ChangeRefusedException(
+                    "the pool would have " + modelCount + " models; the limit is " + PoolFile.MAX_MODELS);
+        }
         List<String> droppedTenants = scope instanceof ChangeScope.WholePool
                 ? TenantSchema.listDroppedNames(current.getSettings().getTenantsList(), tenants)
                 : List.of();
@@ -105,10 +114,7 @@ public record PoolChange(
     public PolicySnapshot applyModels(PolicySnapshot current, Map<String, ApprovedArtifact> artifacts) {
         PolicySnapshot next =
                 current.changeModels(resolveModels(current, artifacts), scope.listDroppedNames(current, models));
-        if (next.getModelCount() > PoolFile.MAX_MODELS) {
-            throw new ChangeRefusedException(
-                    "the pool would have " + next.getModelCount() + " models; the limit is " + PoolFile.MAX_MODELS);
-        }
+
         return applyTenants(next);
     }
 

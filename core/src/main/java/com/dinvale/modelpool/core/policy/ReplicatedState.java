@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.RevokedIds;
 import com.dinvale.modelpool.api.proto.AdminToken;
+import com.dinvale.modelpool.api.proto.CommandPart;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
@@ -23,6 +24,9 @@ import com.dinvale.modelpool.core.rollout.RolloutCommands;
 import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import com.dinvale.modelpool.core.rollout.UnmigratedRecords;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,16 +84,25 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
 
     /** Returns the whole state, which parses every model. */
     public ControllerState toMessage() {
-        return message.toBuilder().setPolicy(policy.toPolicy()).build();
+        return message.toBuilder()
+                .clearCommandParts()
+                .setPolicy(policy.toPolicy())
+                .build();
     }
 
-    /** Returns the content of the snapshot file of the log entry {@code index}. */
-    public ControllerState createSnapshot(long index) {
-        return toMessage().toBuilder()
+    /** Writes the {@link ControllerState} of the snapshot file of the log entry {@code index}. */
+    public void writeSnapshot(long index, CodedOutputStream output) throws IOException {
+        message.toBuilder()
+                .clearPolicy()
                 .clearRollouts()
-                .addAllRollouts(UnmigratedRecords.listCopies(migratedPolicy.listModels()))
+                .addAllRollouts(
+                        policy.getModelCount() > PolicySnapshot.MAX_COMPATIBLE_MODELS
+                                ? message.getRolloutsList()
+                                : UnmigratedRecords.listCopies(migratedPolicy.listModels()))
                 .setRolloutsIndex(index)
-                .build();
+                .build()
+                .writeTo(output);
+        policy.writeField(ControllerState.POLICY_FIELD_NUMBER, output);
     }
 
     /** Creates the state of a new cluster, at revision 1 and without models. */
@@ -122,6 +136,45 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
                 && (!command.hasPolicyUpdate() || command.getPolicyUpdate().getBaseRevision() == policy.getRevision());
     }
 
+    /** Returns the entries that together commit the serialized command {@code entry}, which is of {@code term}. */
+    public static List<StateCommand> splitCommand(ByteString entry, long term, int partBytes) {
+        int count = Math.ceilDiv(entry.size(), partBytes);
+        return IntStream.range(0, count)
+                .mapToObj(index -> StateCommand.newBuilder()
+                        .setFormatVersion(FORMAT_VERSION)
+                        .setTerm(term)
+                        .setPart(CommandPart.newBuilder()
+                                .setIndex(index)
+                                .setCount(count)
+                                .setData(entry.substring(
+                                        index * partBytes, Math.min(entry.size(), (index + 1) * partBytes))))
+                        .build())
+                .toList();
+    }
+
+    /** Returns the state after a log entry of {@code entryTerm}, or null if its command takes no effect. */
+    public @Nullable ReplicatedState applyEntry(StateCommand command, long entryTerm)
+            throws InvalidProtocolBufferException {
+        if (!acceptsCommand(command, entryTerm)) {
+            return null;
+        }
+        if (!command.hasPart()) {
+            return applyCommand(command);
+        }
+        CommandPart part = command.getPart();
+        ControllerState.Builder next = message.toBuilder();
+        if (part.getIndex() == 0) {
+            next.clearCommandParts();
+        }
+        if (part.getIndex() != next.getCommandPartsCount()) {
+            return null;
+        }
+        if (next.addCommandParts(part.getData()).getCommandPartsCount() < part.getCount()) {
+            return new ReplicatedState(next.build(), policy, migratedPolicy);
+        }
+        return applyEntry(StateCommand.parseFrom(ByteString.copyFrom(next.getCommandPartsList())), entryTerm);
+    }
+
     /** Returns the state after an accepted {@code command}. */
     public ReplicatedState applyCommand(StateCommand command) {
         ControllerState.Builder next = message.toBuilder()
@@ -129,7 +182,7 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
         PolicySnapshot nextPolicy = policy;
         if (command.hasPolicyUpdate()) {
             nextPolicy = policy.applyUpdate(command.getPolicyUpdate());
-            recordPolicy(nextPolicy, next);
+            recordPolicy(nextPolicy, next.clearCommandParts());
         }
         next.clearAdminTokens().addAllAdminTokens(listTokensAfter(command));
         if (command.hasSuccessor()) {
@@ -218,6 +271,7 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
         long revision = epoch << EPOCH_SHIFT;
         ControllerState.Builder next = message.toBuilder()
                 .clearSuccessor()
+                .clearCommandParts()
                 // A restored state may predate the success replies.
                 .clearUnacknowledgedChanges()
                 // Two restores can choose the same epoch; the time tells them apart.

@@ -83,7 +83,7 @@ public final class ReserveCheck {
     }
 
     /** Exclusive slots come in multiples of the model's threads. */
-    private static double getReservedSlots(ModelPolicy model) {
+    static double getReservedSlots(ModelPolicy model) {
         return model.getPriority() == Priority.CRITICAL
                 ? ExecutionShape.fromPolicy(model).roundUpSlots(model.getReserveSlots())
                 : model.getReserveSlots();

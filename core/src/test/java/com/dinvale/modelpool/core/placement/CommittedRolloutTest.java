@@ -17,6 +17,9 @@ import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
 import com.dinvale.modelpool.core.policy.ChangeScope;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -42,7 +45,16 @@ class CommittedRolloutTest {
 
     /** Replaces the state by its snapshot as an earlier release has written it, and starts every gateway anew. */
     private void loadEarlierSnapshot(Consumer<ControllerState.Builder> edit) {
-        ControllerState.Builder snapshot = pool.state.createSnapshot(7).toBuilder();
+        ByteString.Output bytes = ByteString.newOutput();
+        CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+        ControllerState.Builder snapshot = ControllerState.newBuilder();
+        try {
+            pool.state.writeSnapshot(7, output);
+            output.flush();
+            snapshot.mergeFrom(bytes.toByteString());
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
         snapshot.getPolicyBuilder().getModelsBuilderList().forEach(ModelPolicy.Builder::clearRollout);
         edit.accept(snapshot);
         pool.state = ReplicatedState.parseSnapshot(snapshot.build(), 7);
