@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.core.routing;
 
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ChildCall;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Caller;
@@ -73,7 +75,14 @@ final class Attempt<P> {
     private int heldResultBytes;
 
     private long heldSinceNanos;
+
+    /** The time for which it has waited for a credit or for other models. */
     private long creditWaitNanos;
+
+    /** Null until the attempt calls another model. */
+    private @Nullable ChildCalls<P> children;
+
+    private boolean awaitsChildren;
     private Scheduler.@Nullable Timer timer;
     private Scheduler.@Nullable Timer unprovenTimer;
     private ModelStatistics.@Nullable RunningAttempt running;
@@ -127,6 +136,11 @@ final class Attempt<P> {
                 .setSentNanos(sentNanos)
                 .setWaitingCount(call.queue.countCalls())
                 .setMaxWaitNanos(Math.min(target.maxWaitNanos(), lastStartNanos - sentNanos));
+        if (call.findLoweredPriority() instanceof Priority lowered) {
+            // The worker queues it behind the work that outranks it there.
+            mode = DispatchMode.QUEUE;
+            dispatch.setLoweredPriority(lowered).setMode(mode);
+        }
         id = session.sendDispatch(dispatch, inputs, lastStartNanos, deadlineNanos, this);
         initialTransferNanos = session.getTransferNanos(id);
         route.replicas.onAttemptSent(target, call.criteria, sentNanos);
@@ -176,6 +190,7 @@ final class Attempt<P> {
         switch (message.getBodyCase()) {
             case STARTED -> onStarted(message.getStarted().getWaitNanos(), nowNanos);
             case RESULT_READY -> onResultReady(message.getResultReady().getResultBytes(), nowNanos);
+            case CHILD_CALL -> onChildCall(message.getChildCall(), outputs, nowNanos);
             case REFUSED -> onRefused(message.getRefused(), nowNanos);
             case COMPLETED -> onCompleted(message.getCompleted(), outputs, nowNanos);
             default ->
@@ -191,6 +206,46 @@ final class Attempt<P> {
         setUnconfirmed(true);
         overdue = overdue && call.hasOtherAttempt();
         awaitResult(waitNanos, nowNanos);
+    }
+
+    /** The children have timeouts of their own, so none runs for the attempt meanwhile. */
+    private void onChildCall(ChildCall message, P inputs, long nowNanos) {
+        if (cancelled || call.isFinished()) {
+            cancelled = true;
+            session.sendCancel(id);
+            return;
+        }
+        if (children == null) {
+            children = new ChildCalls<>(call, route, session, id, this::onChildrenEnded);
+        }
+        boolean beginsWait = !awaitsChildren && children.isNewCall(message);
+        if (beginsWait) {
+            setUnconfirmed(false);
+            cancelTimeout();
+            permit.release();
+            overdue = overdue && call.hasOtherAttempt();
+            heldSinceNanos = nowNanos;
+            setAwaitsChildren(true, nowNanos);
+        }
+        children.onMessage(message, inputs);
+        if (beginsWait) {
+            route.dispatchWaitingCalls();
+        }
+    }
+
+    private void setAwaitsChildren(boolean next, long nowNanos) {
+        if (awaitsChildren != next) {
+            awaitsChildren = next;
+            route.replicas.setAttemptWaiting(target, next, nowNanos);
+        }
+    }
+
+    private void onChildrenEnded(long resultBytes) {
+        long nowNanos = model.gateway.scheduler.getNanos();
+        creditWaitNanos += nowNanos - heldSinceNanos;
+        setAwaitsChildren(false, nowNanos);
+        // Its slot may have gone to another request of the model.
+        scheduleProbe(resultBytes * THRESHOLDS.transferNanosPerByte() + model.serviceTime.getMeanNanos(), nowNanos);
     }
 
     /** The wait for a credit is the caller's, so no timeout runs. */
@@ -212,8 +267,9 @@ final class Attempt<P> {
     void sendCreditIfSufficient(int creditBytes) {
         if (heldResultBytes > 0 && heldResultBytes <= creditBytes) {
             heldResultBytes = 0;
-            creditWaitNanos = model.gateway.scheduler.getNanos() - heldSinceNanos;
-            expectedStartNanos += creditWaitNanos;
+            long waitNanos = model.gateway.scheduler.getNanos() - heldSinceNanos;
+            creditWaitNanos += waitNanos;
+            expectedStartNanos += waitNanos;
             session.sendResultCredit(id, model.name);
             initialTransferNanos = session.getTransferNanos(id);
             setTimeout(model.getReplyTimeoutNanos(), Attempt::probeProgress);
@@ -228,8 +284,12 @@ final class Attempt<P> {
     }
 
     private void awaitResult(long waitNanos, long nowNanos) {
-        expectedStartNanos = nowNanos + waitNanos;
         running = unproven ? route.statistics.startAttempt(replica.version) : null;
+        scheduleProbe(waitNanos, nowNanos);
+    }
+
+    private void scheduleProbe(long waitNanos, long nowNanos) {
+        expectedStartNanos = nowNanos + waitNanos;
         DigestProfile peers = replica.health.peers;
         setTimeout(
                 waitNanos
@@ -251,7 +311,7 @@ final class Attempt<P> {
     /** {@code progress} is null if the worker does not hold the attempt. */
     private void onProgress(@Nullable Progress progress) {
         setUnconfirmed(false);
-        if (!isPending() || heldResultBytes > 0) {
+        if (!isPending() || heldResultBytes > 0 || awaitsChildren) {
             return;
         }
         DigestProfile peers = replica.health.peers;
@@ -462,7 +522,7 @@ final class Attempt<P> {
             call.onAttemptCompleted(this, completed, outputs);
             replica.health.recordSuccess();
         } else {
-            if (sampled) {
+            if (sampled && !completed.getDependencyFailed()) {
                 replica.health.recordFailure();
             }
             call.onModelFailed(this, completed);
@@ -478,10 +538,18 @@ final class Attempt<P> {
 
     /** The call no longer needs this attempt, so the worker should stop it. */
     void cancelAttempt() {
-        if (!cancelled) {
+        if (!cancelled || awaitsChildren) {
             cancelled = true;
             cancelTimeout();
+            cancelChildren();
             session.sendCancel(id);
+        }
+    }
+
+    private void cancelChildren() {
+        if (children != null) {
+            setAwaitsChildren(false, model.gateway.scheduler.getNanos());
+            children.cancelCalls();
         }
     }
 
@@ -506,6 +574,7 @@ final class Attempt<P> {
     }
 
     private void endAttempt(SlotReport report, long nowNanos) {
+        cancelChildren();
         if (unprovenTimer != null) {
             unprovenTimer.cancel();
         }
@@ -519,7 +588,7 @@ final class Attempt<P> {
 
     private void setTimeout(long timeoutNanos, Consumer<Attempt<P>> task) {
         cancelTimeout();
-        if (route.hedging && isPending()) {
+        if (route.hedging && isPending() && !awaitsChildren) {
             timer = model.gateway.timeouts.schedule(timeoutNanos, new Timeout<>(this, task));
         }
     }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.routing;
 
+import com.dinvale.modelpool.api.proto.Priority;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
@@ -41,7 +42,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     private final ModelRoute<P> route;
     private final ModelContext model;
     private final Scheduler scheduler;
-    private final InferenceCall<P> caller;
+    final InferenceCall<P> caller;
     private final List<Attempt<P>> attempts = new ArrayList<>(0);
     private State state = State.AWAITING_TOKEN;
     private long timeoutNanos;
@@ -57,6 +58,9 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
 
     /** The same for one that has failed. */
     private @Nullable ReplicaVersion failingVersion;
+
+    /** Null until a client's request calls another model. */
+    private @Nullable CallOrigin origin;
 
     private boolean failedByCrash;
     /** Whether further attempts run alone, because a batch with this call has crashed or overrun. */
@@ -83,8 +87,29 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         model = route.model;
         scheduler = model.gateway.scheduler;
         criteria = route.replicas.createCriteria(digest, route.claim);
+        origin = caller.getOrigin();
+        if (findLoweredPriority() != null) {
+            criteria.requireSharedSlot();
+        }
         queue = route.getQueue(digest);
         timeoutNanos = Math.clamp(caller.getTimeoutNanos(), 0, model.getPolicy().getDeadlineNanos());
+    }
+
+    CallOrigin getOrigin() {
+        if (origin == null) {
+            origin = new CallOrigin();
+        }
+        return origin;
+    }
+
+    /** Returns the priority of a model above this call, if that is lower than its own model's. */
+    @Nullable
+    Priority findLoweredPriority() {
+        return origin != null && origin.lowersPriority(model.getPolicy().getPriority()) ? origin.maxPriority : null;
+    }
+
+    boolean isFinished() {
+        return state == State.FINISHED;
     }
 
     /** Returns false if the call has ended already. */
@@ -342,6 +367,14 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     }
 
     void onModelFailed(Attempt<P> attempt, Completed completed) {
+        if (completed.getDependencyFailed()
+                && !(attempt.unproven && route.replicas.hasAlternative(attempt.replica, criteria))) {
+            // Its calls have had their own retries. Only a proven version may do better.
+            attempts.remove(attempt);
+            recordUnprovenFailure(true);
+            failWithFallback(Reason.DEPENDENCY_FAILED, "failed, because " + completed.getErrorMessage());
+            return;
+        }
         if (completed.getCrashed() && completed.getBatchSize() > 1) {
             // Any request of the batch may be the cause, so only a failure alone counts against this one.
             unbatched = true;
@@ -442,7 +475,8 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
                 || getRemainingNanos(nowNanos) < model.serviceTime.getMeanNanos()) {
             return false;
         }
-        if (!budgetExempt && !route.retryBudget.tryWithdraw(nowNanos)) {
+        if ((origin != null && origin.depth > 0 && !origin.tryTakeAttempt())
+                || (!budgetExempt && !route.retryBudget.tryWithdraw(nowNanos))) {
             route.statistics.recordAttempt(AttemptEvent.BUDGET_EXHAUSTED);
             return false;
         }

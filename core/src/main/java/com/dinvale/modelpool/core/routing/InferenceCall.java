@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.routing;
 
+import org.jspecify.annotations.Nullable;
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Failure;
 
@@ -22,6 +23,24 @@ public interface InferenceCall<P> {
 
     default Caller getCaller() {
         return Caller.ANONYMOUS;
+    }
+
+    /** Returns null for a client's request. */
+    default @Nullable CallOrigin getOrigin() {
+        return null;
+    }
+
+    /** Returns why the sender may not call {@code modelName} with {@code inputBytes}, or null if it may. */
+    default @Nullable Failure checkAccess(String modelName, int inputBytes) {
+        return null;
+    }
+
+    /**
+     * Claims memory for a call that this one makes to {@code modelName}. {@code onGranted} runs later, if at all. Returns
+     * the action that frees the memory, or stops waiting for it.
+     */
+    default Runnable claimBuffer(String modelName, int byteCount, boolean critical, Runnable onGranted) {
+        throw new UnsupportedOperationException("this call has no memory for calls of its own");
     }
 
     long getArrivalNanos();

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.routing;
 
+import java.util.function.Function;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Reason;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class ModelRoute<P> {
     final ModelContext model;
     final RouterHost<P> host;
+    final Function<InferenceCall<P>, @Nullable CallHandle<P>> callStarter;
     final boolean hedging;
     final ModelStatistics statistics;
     final ReplicaSelector replicas;
@@ -72,11 +74,13 @@ final class ModelRoute<P> {
             DemandReporter demand,
             LoadTracker loads,
             Occupancy occupancy,
-            MachineLimiters machines) {}
+            MachineLimiters machines,
+ Function<InferenceCall<P>, @Nullable CallHandle<P>> callStarter) {}
 
     ModelRoute(Shared<P> shared, ModelPolicy policy) {
         Scheduler scheduler = shared.context.scheduler;
         host = shared.host;
+        callStarter = shared.callStarter;
         demand = shared.demand;
 
         hedging = shared.hedging;

@@ -11,6 +11,11 @@ public interface PayloadHost<P> {
         return Objects.hashCode(payload);
     }
 
+    /** Returns a payload that stays valid after the call that has passed {@code payload}. */
+    default P retainPayload(P payload) {
+        return payload;
+    }
+
     /** Frees inputs that {@link CallHandle#submitInputs} took over. */
     void releasePayload(P payload);
 }

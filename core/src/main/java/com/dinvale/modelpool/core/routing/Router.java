@@ -52,7 +52,7 @@ public final class Router<P> {
                 demand,
                 new LoadTracker(scheduler, null),
                 new Occupancy(null),
-                new MachineLimiters(context));
+                new MachineLimiters(context), this::startCall);
         routes = new RouteTable<>(shared);
     }
 
@@ -86,7 +86,8 @@ public final class Router<P> {
 
     private @Nullable Failure checkRequest(InferenceCall<P> caller, @Nullable ModelRoute<P> route, String digest) {
         boolean isolated = shared.host().isIsolated();
-        if (draining || isolated || !shared.host().hasLease()) {
+        // An admitted request goes on during a drain, and so do its calls.
+        if ((draining && caller.getOrigin() == null) || isolated || !shared.host().hasLease()) {
             return Refusals.createFailover(
                     draining ? Reason.DRAINING : Reason.POLICY_STALE,
                     "gateway '" + context.gatewayId + "' cannot serve model " + quote(caller.getModelName())

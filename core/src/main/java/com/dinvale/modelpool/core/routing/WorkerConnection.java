@@ -76,7 +76,7 @@ public final class WorkerConnection<P> {
         host.onLinkOpened(linkProbe);
     }
 
-    /** {@code payload} is read only from a {@code Completed}, and only during this call. */
+    /** {@code payload} is read only from a {@code Completed} or a {@code ChildCall}, and only during this call. */
     public void onMessage(WorkerMessage message, P payload) {
         if (!connections.contains(this)) {
             return;

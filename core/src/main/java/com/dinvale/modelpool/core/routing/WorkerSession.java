@@ -62,6 +62,7 @@ final class WorkerSession<P> {
         Attempt<P> attempt = switch (message.getBodyCase()) {
             case STARTED -> attempts.get(message.getStarted().getAttemptId());
             case RESULT_READY -> attempts.get(message.getResultReady().getAttemptId());
+            case CHILD_CALL -> attempts.get(message.getChildCall().getAttemptId());
             case PROBE_REPLY -> attempts.get(message.getProbeReply().getProbeId());
             case REFUSED -> attempts.remove(message.getRefused().getAttemptId());
             case COMPLETED -> attempts.remove(message.getCompleted().getAttemptId());
@@ -158,6 +159,12 @@ final class WorkerSession<P> {
     void sendMessage(GatewayMessage.Builder message) {
         if (!closed) {
             channel.send(message.build());
+        }
+    }
+
+    void sendMessage(GatewayMessage.Builder message, P payload) {
+        if (!closed) {
+            channel.send(message.build(), payload);
         }
     }
 

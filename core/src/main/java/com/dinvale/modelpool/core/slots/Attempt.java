@@ -40,10 +40,17 @@ abstract class Attempt<P> {
         return dispatch.getMode() != DispatchMode.START_EXCLUSIVE;
     }
 
+    /** Returns whether a model of a lower priority has made the call, which keeps it out of the reserve. */
+    boolean isLowered() {
+        return dispatch.hasLoweredPriority();
+    }
+
     /** Returns whether the two dispatches allow one batch. Their inputs may still forbid it. */
     boolean canShareBatch(Attempt<P> other) {
         return !dispatch.getUnbatched()
                 && !other.dispatch.getUnbatched()
+                && isLowered() == other.isLowered()
+                && dispatch.getLoweredPriority() == other.dispatch.getLoweredPriority()
                 && dispatch.getCaller().equals(other.dispatch.getCaller())
                 && dispatch.getTenant().equals(other.dispatch.getTenant())
                 && dispatch.getBulk() == other.dispatch.getBulk();

@@ -104,6 +104,11 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
         return !running && !awaitsCalls;
     }
 
+    /** A cancelled batch only needs a moment on any slot in order to end. */
+    boolean isLowered() {
+        return attempts.getFirst().isLowered() && !isCancelled();
+    }
+
     boolean awaitsCalls() {
         return awaitsCalls;
     }

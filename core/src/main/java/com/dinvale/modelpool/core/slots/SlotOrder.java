@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.slots;
 
+import java.util.Objects;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Priority;
 import java.util.BitSet;
@@ -36,7 +37,7 @@ final class SlotOrder<P> {
 
     /** Returns the rank of a replica's claim and priority; 0 is the highest. */
     int getRank(SlotReplica<P> replica) {
-        return switch (replica.usage.getClaim()) {
+        return switch (replica.findLoweredPriority() == null ? replica.usage.getClaim() : SlotUsage.Claim.BEYOND_RESERVE) {
             case OVERDUE -> 0;
             case WITHIN_RESERVE -> 1 + getPriorityRank(replica);
             case BORROWED -> 1 + PRIORITY_COUNT + getPriorityRank(replica);
@@ -45,7 +46,7 @@ final class SlotOrder<P> {
     }
 
     private static int getPriorityRank(SlotReplica<?> replica) {
-        return getPriorityRank(replica.priority);
+        return getPriorityRank(Objects.requireNonNullElse(replica.findLoweredPriority(), replica.priority));
     }
 
     static int getPriorityRank(Priority priority) {
@@ -83,15 +84,17 @@ final class SlotOrder<P> {
      * then those of the lowest-ranked batches.
      */
     @Nullable
-    BitSet findAvailableSlots(SlotReplica<P> replica, boolean includeShared) {
+    BitSet findAvailableSlots(SlotReplica<P> replica, boolean includeShared, boolean includeExclusive) {
         List<Slot<P>> slots = table.getSlots();
         BitSet slotIndexes = new BitSet();
-        for (int count = table.countSlotsPerBatch(replica, includeShared); count > 0; count--) {
+        int slotCount = table.countSlotsPerBatch(replica, includeShared);
+        for (int count = includeExclusive ? slotCount : Math.clamp(table.getSharedCount(), 1, slotCount); count > 0; count--) {
             Slot<P> selected = null;
             for (int index = 0; index < slots.size(); index++) {
                 Slot<P> slot = slots.get(index);
                 if (!slotIndexes.get(index)
                         && slot.isUsableBy(replica, includeShared)
+                        && (includeExclusive || slot.owner == null)
                         && isAvailable(slot, replica)
                         && (selected == null || isPreferable(slot, selected))) {
                     selected = slot;

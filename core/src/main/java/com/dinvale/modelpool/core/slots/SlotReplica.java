@@ -43,6 +43,9 @@ public final class SlotReplica<P> {
 
     long expiredNanosAtDeactivation;
 
+    /** Whether it has ever had an attempt with a lowered priority. */
+    boolean hadLoweredAttempt;
+
     private long serviceNanos;
     private double meanBatchSize = 1;
     private int sampleCount;
@@ -134,9 +137,9 @@ public final class SlotReplica<P> {
 
     /** Returns the oldest suspended batch. It goes before the queue, which bounds the number of such batches. */
     @Nullable
-    Batch<P> findSuspendedBatch() {
+    Batch<P> findSuspendedBatch(boolean sharedSlot) {
         for (int index = 0; index < batches.size(); index++) {
-            if (batches.get(index).isSuspended()) {
+            if (batches.get(index).isSuspended() && (sharedSlot || !batches.get(index).isLowered())) {
                 return batches.get(index);
             }
         }
@@ -148,7 +151,7 @@ public final class SlotReplica<P> {
     Attempt<P> findQueuedAttempt(boolean sharedSlot) {
         if (!queue.isEmpty()) {
             for (Attempt<P> attempt : queue) {
-                if (!sharedSlot || attempt.acceptsSharedSlot()) {
+                if (sharedSlot ? attempt.acceptsSharedSlot() : !attempt.isLowered()) {
                     return attempt;
                 }
             }
@@ -157,7 +160,30 @@ public final class SlotReplica<P> {
     }
 
     boolean isWaitingForSlot(boolean sharedSlot) {
-        return findSuspendedBatch() != null || findQueuedAttempt(sharedSlot) != null;
+        return findSuspendedBatch(sharedSlot) != null || findQueuedAttempt(sharedSlot) != null;
+    }
+
+    /** Returns the highest priority of the work that holds or awaits a shared slot, if all of it is lowered. */
+    @Nullable
+    Priority findLoweredPriority() {
+        if (!hadLoweredAttempt) {
+            return null;
+        }
+        List<Attempt<P>> competing = new ArrayList<>(queue);
+        int loweredSlotCount = 0;
+        for (Batch<P> batch : batches) {
+            boolean lowered = batch.attempts.getFirst().isLowered();
+            loweredSlotCount += lowered && batch.isRunning() ? batch.slotCount : 0;
+            if (lowered || batch.isSuspended()) {
+                competing.add(batch.attempts.getFirst());
+            }
+        }
+        if (competing.isEmpty() || heldSharedCount > loweredSlotCount || !competing.stream().allMatch(Attempt::isLowered)) {
+            return null;
+        }
+        return competing.stream().allMatch(attempt -> attempt.dispatch.getLoweredPriority() == Priority.BULK)
+                ? Priority.BULK
+                : Priority.STANDARD;
     }
 
     boolean isWaitingForSharedSlot() {

@@ -273,8 +273,10 @@ public final class SlotScheduler<P> {
         // Waiting attempts whose rank has risen since the last event go first.
         assignSlots();
         activateReplica(replica);
-        BitSet available = replica.executor.canStartBatch()
-                ? order.findAvailableSlots(replica, attempt.acceptsSharedSlot())
+        // The replica has the rank of a lowered attempt only once that is in its queue.
+        replica.hadLoweredAttempt |= attempt.isLowered();
+        BitSet available = replica.executor.canStartBatch() && !attempt.isLowered()
+                ? order.findAvailableSlots(replica, attempt.acceptsSharedSlot(), true)
                 : null;
         if (attempt.dispatch.getMaxWaitNanos() < 0
                 && available != null
@@ -287,7 +289,7 @@ public final class SlotScheduler<P> {
         if (available != null && !replica.isWaitingForSlot(hasSharedSlot(available))) {
             startBatch(replica, List.of(attempt), available);
             attempt.onAccepted(0);
-        } else if (table.countUsableSlots(replica) == 0) {
+        } else if ((attempt.isLowered() ? table.getSharedCount() : table.countUsableSlots(replica)) == 0) {
             attempt.refuse(Refused.Cause.BUSY, limits.maxQueueNanos());
         } else {
             enqueueOrRefuse(replica, attempt);
@@ -434,8 +436,13 @@ public final class SlotScheduler<P> {
             SlotReplica<P> candidate = replicas.get(index);
             if (candidate.countWaiting() > 0
                     && (replica == null || order.precedes(candidate, replica))
-                    && (candidate.executor.canStartBatch() || candidate.findSuspendedBatch() != null)) {
-                BitSet available = order.findAvailableSlots(candidate, candidate.isWaitingForSharedSlot());
+                    && (candidate.executor.canStartBatch() || candidate.findSuspendedBatch(true) != null)) {
+                BitSet available = order.findAvailableSlots(
+                        candidate,
+                        candidate.isWaitingForSharedSlot(),
+                        candidate.executor.canStartBatch()
+                                ? candidate.isWaitingForSlot(false)
+                                : candidate.findSuspendedBatch(false) != null);
                 if (available != null) {
                     replica = candidate;
                     slotIndexes = available;
@@ -445,14 +452,14 @@ public final class SlotScheduler<P> {
         if (replica == null || slotIndexes == null) {
             return false;
         }
-        Batch<P> suspended = replica.findSuspendedBatch();
+        boolean sharedSlot = hasSharedSlot(slotIndexes);
+        Batch<P> suspended = replica.findSuspendedBatch(sharedSlot);
         if (suspended != null) {
             preemptOccupants(slotIndexes);
             table.occupySlots(suspended, slotIndexes);
             suspended.resume(slotIndexes, scheduler.getNanos());
             return true;
         }
-        boolean sharedSlot = hasSharedSlot(slotIndexes);
         Attempt<P> first = Objects.requireNonNull(replica.findQueuedAttempt(sharedSlot));
         boolean expired =
                 first.isExpired(scheduler.getNanos()) || replica.causesSmallBatches(first, scheduler.getNanos());
@@ -516,6 +523,9 @@ public final class SlotScheduler<P> {
                 preempted.suspend(scheduler.getNanos());
                 if (table.countUsableSlots(preempted.replica) == 0) {
                     refuseWaiting(preempted.replica);
+                } else if (preempted.isLowered() && preempted.replica.getExclusiveSlotCount() > 0) {
+                    // Its thread would go on, on the CPUs of the reserve.
+                    preempted.attempts.forEach(attempt -> stopAttempt(preempted.replica, attempt, Refused.Cause.BUSY));
                 }
             }
         }

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.core.routing;
 
+import com.dinvale.modelpool.api.proto.Dispatch;
+import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.Failure;
@@ -63,6 +65,9 @@ final class VirtualPool {
     ReplicaCrash.Cause crashCause = ReplicaCrash.Cause.EXIT;
     Caller nextCaller = Caller.ANONYMOUS;
     long crashDelayNanos = MILLISECOND;
+
+    /** No sender may call this model through another. */
+    String forbiddenModel = "";
 
     VirtualPool(int gatewayCount, boolean hedging, long seed) {
         random = new SplittableRandom(seed);
@@ -224,6 +229,11 @@ final class VirtualPool {
         }
 
         @Override
+        public @Nullable Failure checkAccess(String modelName, int inputBytes) {
+            return modelName.equals(forbiddenModel) ? Failure.createInvalid(Reason.FORBIDDEN, modelName) : null;
+        }
+
+        @Override
         public void onAdmitted(CallHandle<Request> admitted) {
             call = admitted;
             admitted.submitInputs(this);
@@ -335,7 +345,7 @@ final class VirtualPool {
 
         @Override
         public int getPayloadBytes(Request payload) {
-            return payloadBytes;
+            return payload.model.isEmpty() ? 0 : payloadBytes;
         }
 
         @Override
@@ -508,6 +518,12 @@ final class VirtualPool {
         private final ExecutionShape shape;
         boolean joinable = true;
 
+        /** Each request computes, calls these models at once, and computes again. */
+        List<String> calledModels = List.of();
+
+        /** Those of each executed attempt. */
+        final List<Dispatch> dispatches = new ArrayList<>();
+
         /** What each request after the first adds to the time of a batch. */
         long rowNanos;
 
@@ -571,6 +587,12 @@ final class VirtualPool {
         public Execution execute(BitSet slotIndexes, List<Request> inputs, Completion<Request> completion) {
             executionCount++;
             sharedExecutionCount += exclusiveSlots.intersects(slotIndexes) ? 0 : 1;
+            if (policy.hasModel("pipeline")) {
+                dispatches.add(completion.getDispatch(0));
+            }
+            if (!calledModels.isEmpty()) {
+                return new VirtualPipeline(VirtualPool.this, slotIndexes, serviceNanos.getAsLong(), calledModels, inputs.getFirst(), completion);
+            }
             for (Request input : inputs) {
                 input.executionCount++;
                 input.lastStartNanos = clock.getNanos();
@@ -730,7 +752,8 @@ final class VirtualPool {
             if (message.hasPolicyExcerpt()) {
                 worker.relayedPolicies.add(message);
             }
-            toWorker.send(() -> worker.runTask(() -> session.onMessage(message, null)));
+            Request empty = message.hasChildResult() ? new Request("", "", 0) : null;
+            toWorker.send(() -> worker.runTask(() -> session.onMessage(message, empty)));
         }
 
         @Override

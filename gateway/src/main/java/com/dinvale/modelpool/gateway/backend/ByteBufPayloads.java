@@ -17,6 +17,11 @@ public interface ByteBufPayloads extends PayloadHost<ByteBuf> {
     }
 
     @Override
+    default ByteBuf retainPayload(ByteBuf payload) {
+        return payload.retain();
+    }
+
+    @Override
     default void releasePayload(ByteBuf payload) {
         payload.release();
     }

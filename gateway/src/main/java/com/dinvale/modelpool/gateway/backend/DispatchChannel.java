@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.gateway.backend;
 
+import com.dinvale.modelpool.api.proto.ChildResult;
+import com.dinvale.modelpool.api.proto.ChildCredit;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.Dispatch;
@@ -93,6 +95,15 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
             sendOnPayloadLink(credit.getAttemptId(), credit.getModel(), message, Unpooled.EMPTY_BUFFER);
             return;
         }
+        if (message.hasChildCredit()) {
+            ChildCredit credit = message.getChildCredit();
+            sendOnPayloadLink(credit.getAttemptId(), credit.getModel(), message, Unpooled.EMPTY_BUFFER);
+            return;
+        }
+        if (message.hasChildResult()) {
+            send(message, Unpooled.EMPTY_BUFFER);
+            return;
+        }
         PayloadAttempt attempt = payloadAttempts.get(
                 message.hasCancel()
                         ? message.getCancel().getAttemptId()
@@ -127,6 +138,15 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
 
     @Override
     public void send(GatewayMessage message, ByteBuf payload) {
+        if (message.hasChildResult()) {
+            ChildResult result = message.getChildResult();
+            if (payload.readableBytes() > MAX_INLINE_BYTES) {
+                sendOnPayloadLink(result.getAttemptId(), result.getModel(), message, payload.retainedDuplicate());
+            } else {
+                mainLink.send(addChannelId(message), payload.retain());
+            }
+            return;
+        }
         if (workerReadsParameters) {
             sendDispatch(message, payload);
             return;

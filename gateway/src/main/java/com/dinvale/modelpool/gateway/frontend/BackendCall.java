@@ -316,6 +316,28 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
     }
 
     @Override
+    public @Nullable Failure checkAccess(String childName, int inputBytes) {
+        PolicySnapshot policy = state.backend.getPolicy();
+        Failure denial = state.routingLoop.clientKeys.checkCall(policy, headers, childName);
+        int maxBytes = FrontendCall.getMaxRequestBytes(policy.findModel(childName));
+        return denial != null || inputBytes <= maxBytes
+                ? denial
+                : Failure.createInvalid(
+                        Reason.TOO_LARGE, "the inputs have " + inputBytes + " bytes; the limit is " + maxBytes);
+    }
+
+    @Override
+    public Runnable claimBuffer(String childName, int byteCount, boolean critical, Runnable onGranted) {
+        Runnable grant = () -> state.routingLoop.loop.execute(onGranted);
+        BufferBudget.Usage usage = state.getAccount(state.backend.getPolicy().findModel(childName)).usage;
+        BufferBudget.Claim claim = state.budget.new Claim(usage, connection.usage, byteCount, critical, grant);
+        if (claim.request()) {
+            grant.run();
+        }
+        return claim::release;
+    }
+
+    @Override
     public boolean isDuplicate() {
         return headers.duplicate();
     }

@@ -144,7 +144,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                 Math.max(body.getAnnouncedBytes(), memory.getBuffer().readableBytes()));
     }
 
-    private static int getMaxRequestBytes(@Nullable ModelPolicy model) {
+    static int getMaxRequestBytes(@Nullable ModelPolicy model) {
         return model == null || model.getMaxRequestBytes() == 0
                 ? Limits.MAX_REQUEST_BYTES
                 : (int) Math.min(model.getMaxRequestBytes(), Limits.MAX_REQUEST_BYTES);

@@ -278,7 +278,7 @@ final class HomeSubsetStrategy implements DispatchStrategy {
 
         boolean isAccepted(ReplicaCriteria criteria, long nowNanos) {
             return criteria.acceptsReplica(replica, nowNanos)
-                    && (index < replica.slots.exclusiveCount() || !criteria.isExclusiveOnly());
+                    && !(index < replica.slots.exclusiveCount() ? criteria.isSharedOnly() : criteria.isExclusiveOnly());
         }
 
         /** Must precede every change to the fields by which a slot is sorted. */

@@ -19,6 +19,7 @@ public final class ReplicaCriteria {
     private final CpuClaim claim;
     private @Nullable MachineLimiter limitingMachine;
     private boolean exclusiveOnly;
+    private boolean sharedOnly;
     private @Nullable Replica failedReplica;
     private boolean triedUnproven;
     private int refusalCount;
@@ -35,13 +36,22 @@ public final class ReplicaCriteria {
         exclusiveOnly = true;
     }
 
+    /** Keeps every attempt of the request off the exclusive slots. */
+    public void requireSharedSlot() {
+        sharedOnly = true;
+    }
+
+    boolean isSharedOnly() {
+        return sharedOnly;
+    }
+
     public boolean isExclusiveOnly() {
         return exclusiveOnly;
     }
 
     /** Whether a request for which no replica is found would find none without these criteria either. */
     public boolean acceptsEveryReplica() {
-        return digest.isEmpty() && !exclusiveOnly && usedWorkerIds.isEmpty() && failedReplica == null;
+        return digest.isEmpty() && !exclusiveOnly && !sharedOnly && usedWorkerIds.isEmpty() && failedReplica == null;
     }
 
     /** Returns the number of attempts that workers may have executed or are about to; refused ones do not count. */
@@ -86,6 +96,7 @@ public final class ReplicaCriteria {
                 && replica != failedReplica
                 && (digest.isEmpty() || digest.equals(replica.digest))
                 && (!exclusiveOnly || replica.slots.exclusiveCount() > 0)
+                && (!sharedOnly || (!exclusiveOnly && replica.slots.sharedCount() > 0))
                 && !usedWorkerIds.contains(replica.workerId)
                 && acceptsMachine(replica.machine, nowNanos);
     }

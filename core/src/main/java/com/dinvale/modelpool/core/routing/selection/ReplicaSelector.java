@@ -371,6 +371,21 @@ public final class ReplicaSelector {
         updateAttemptCount(target, -1).onAttemptEnded(target, report, nowNanos);
     }
 
+    /** An attempt that waits for other models holds no slot. It must be resumed before it ends. */
+    public void setAttemptWaiting(Target target, boolean waiting, long nowNanos) {
+        DispatchStrategy current = updateAttemptCount(target, waiting ? -1 : 1);
+        if (waiting) {
+            current.onAttemptEnded(target, SlotReport.NONE, nowNanos);
+        } else if (isRoutable(target.replica())) {
+            current.onAttemptSent(target, nowNanos);
+        }
+    }
+
+    private boolean isRoutable(Replica replica) {
+        Group group = groups.get(replica.version);
+        return group != null && group.replicas.contains(replica);
+    }
+
     /** Returns the strategy of the target's replica, which may have been removed. */
     private DispatchStrategy updateAttemptCount(Target target, int change) {
         Replica replica = target.replica();

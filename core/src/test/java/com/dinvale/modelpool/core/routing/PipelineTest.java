@@ -1,0 +1,191 @@
+package com.dinvale.modelpool.core.routing;
+
+import static com.dinvale.modelpool.core.routing.VirtualPool.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.Caller;
+import com.dinvale.modelpool.api.proto.Dispatch;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
+import com.dinvale.modelpool.core.routing.VirtualPool.ModelProcess;
+import com.dinvale.modelpool.core.routing.VirtualPool.Request;
+import com.dinvale.modelpool.core.routing.VirtualPool.Worker;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PipelineTest {
+    private final VirtualPool pool = new VirtualPool(1, true, 1);
+
+    private ModelProcess addModel(Worker worker, String name, Priority priority, int exclusiveSlots, long millis) {
+        if (!pool.policy.hasModel(name)) {
+            pool.addModel(name, priority, priority == Priority.CRITICAL ? 180 : 2000);
+        }
+        return worker.addReplica(name, exclusiveSlots, 0, () -> millis * MILLISECOND);
+    }
+
+    private void addPipeline(Worker worker, Priority priority, String... calledModels) {
+        addModel(worker, "pipeline", priority, priority == Priority.CRITICAL ? 1 : 0, 2).calledModels = List.of(calledModels);
+        pool.clock.advanceBy(10 * MILLISECOND);
+    }
+
+    private Request runRequest() {
+        Request request = pool.sendRequest(0, "pipeline");
+        pool.clock.advanceBy(3 * SECOND);
+        assertThat(request.replyCount).isOne();
+        assertThat(pool.gateways.getFirst().router.getActiveCallCount()).isZero();
+        assertThat(pool.workers).allMatch(worker -> worker.slots.countBusySlots() + worker.slots.getQueueLength() == 0);
+        return request;
+    }
+
+    private static String getMessage(Request request) {
+        return Objects.requireNonNull(request.failure).message();
+    }
+
+    @Test
+    void parentsWaitWithoutSlotsOrHedges() {
+        ModelProcess child = addModel(pool.addWorker(16), "child", Priority.STANDARD, 0, 500);
+        addPipeline(pool.addWorker(1), Priority.STANDARD, "child", "child");
+        addPipeline(pool.addWorker(1), Priority.STANDARD, "child", "child");
+        pool.nextCaller = new Caller("key", "owner", "tenant", false);
+
+        List<Request> requests = IntStream.range(0, 8)
+                .mapToObj(_ -> pool.sendRequest(0, "pipeline", "", SECOND))
+                .toList();
+        pool.gateways.getFirst().router.startDrain();
+        pool.clock.advanceBy(530 * MILLISECOND);
+
+        assertThat(requests).allMatch(Request::hasResult);
+        assertThat(requests).allMatch(request -> request.trace.serviceNanos() < 3 * MILLISECOND);
+        assertThat(pool.countAttempts("pipeline", AttemptEvent.HEDGED)).isZero();
+        assertThat(child.dispatches).hasSize(16).allSatisfy(dispatch -> {
+            assertThat(dispatch.getTenant()).isEqualTo("tenant");
+            assertThat(dispatch.getStopNanos() - requests.getFirst().arrivalNanos).isLessThan(SECOND);
+        });
+    }
+
+    @Test
+    void refusedChildEndsTheParentOnce() {
+        Worker worker = pool.addWorker(1);
+        ModelProcess child = addModel(worker, "child", Priority.STANDARD, 0, 5);
+        addPipeline(worker, Priority.STANDARD, "child");
+        assertThat(runRequest().getStatus()).isEqualTo("OK");
+        pool.forbiddenModel = "child";
+
+        Request request = runRequest();
+
+        assertThat(getMessage(request)).startsWith("DEPENDENCY_FAILED").contains("FORBIDDEN");
+        assertThat(request.trace.attemptCount()).isOne();
+        assertThat(child.executionCount).isOne();
+    }
+
+    @Test
+    void depthIsLimited() {
+        addPipeline(pool.addWorker(1), Priority.STANDARD, "pipeline");
+
+        assertThat(getMessage(runRequest())).startsWith("DEPENDENCY_FAILED").contains("nested more than 8 deep");
+    }
+
+    @Test
+    void childrenShareOneBudgetOfAttempts() {
+        ModelProcess child = addModel(pool.addWorker(64), "child", Priority.STANDARD, 0, 1);
+        addModel(pool.addWorker(8), "middle", Priority.STANDARD, 0, 1).calledModels = Collections.nCopies(50, "child");
+        addPipeline(pool.addWorker(1), Priority.STANDARD, Collections.nCopies(6, "middle").toArray(String[]::new));
+
+        assertThat(getMessage(runRequest())).contains("has used its 256 attempts");
+        assertThat(child.executionCount).isEqualTo(250);
+    }
+
+    @Test
+    void cancellationAndALostParentStopTheChildren() {
+        Worker childWorker = pool.addWorker(1);
+        addModel(childWorker, "child", Priority.STANDARD, 0, 500);
+        Worker parentWorker = pool.addWorker(1);
+        addPipeline(parentWorker, Priority.STANDARD, "child");
+        for (boolean lost : List.of(false, true)) {
+            Request request = pool.sendRequest(0, "pipeline");
+            pool.clock.advanceBy(50 * MILLISECOND);
+            assertThat(childWorker.slots.countBusySlots()).isOne();
+
+            if (lost) {
+                parentWorker.kill();
+            } else {
+                Objects.requireNonNull(request.call).cancel();
+            }
+            pool.clock.advanceBy(10 * MILLISECOND);
+
+            assertThat(childWorker.slots.countBusySlots()).isZero();
+        }
+    }
+
+    @Test
+    void parentOnAPausedWorkerIsHedgedAfterItsCalls() {
+        addModel(pool.addWorker(2), "child", Priority.CRITICAL, 2, 20);
+        List<Worker> workers = List.of(pool.addWorker(1), pool.addWorker(1));
+        workers.forEach(worker -> addPipeline(worker, Priority.CRITICAL, "child"));
+        IntStream.range(0, 20).forEach(_ -> runRequest());
+        Request request = pool.sendRequest(0, "pipeline");
+        pool.clock.advanceBy(MILLISECOND / 2);
+        Worker used = workers.stream().filter(worker -> worker.slots.countBusySlots() > 0).findAny().orElseThrow();
+        pool.clock.advanceBy(10 * MILLISECOND);
+
+        used.setPaused(true);
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(request.getStatus()).isEqualTo("OK");
+    }
+
+    @Test
+    void standardPipelineUsesNoCriticalReserveAndOutranksOnlyBulkWork() {
+        Worker worker = pool.addWorker(2);
+        ModelProcess child = addModel(worker, "child", Priority.CRITICAL, 1, 20);
+        addModel(worker, "bulk", Priority.BULK, 0, 1000);
+        addModel(worker, "other", Priority.CRITICAL, 0, 100);
+        addPipeline(pool.addWorker(1), Priority.STANDARD, "child", "child");
+        pool.sendRequest(0, "bulk");
+        pool.clock.advanceBy(10 * MILLISECOND);
+        Request pipeline = pool.sendRequest(0, "pipeline");
+        pool.clock.advanceBy(5 * MILLISECOND);
+
+        Request direct = pool.sendRequest(0, "child");
+        Request other = pool.sendRequest(0, "other");
+        pool.clock.advanceBy(300 * MILLISECOND);
+
+        assertThat(direct.latencyNanos).isLessThan(21 * MILLISECOND);
+        assertThat(other.latencyNanos).isLessThan(101 * MILLISECOND);
+        assertThat(pipeline.getStatus()).isEqualTo("OK");
+        assertThat(child.dispatches.stream().filter(Dispatch::hasLoweredPriority)).hasSize(child.sharedExecutionCount);
+        assertThat(child.executionCount - child.sharedExecutionCount).isOne();
+    }
+
+    @Test
+    void criticalPipelineKeepsItsLatencyDuringASurgeAndAFailure() {
+        for (int index = 0; index < 10; index++) {
+            Worker worker = pool.addWorker(4);
+            addModel(worker, "child", Priority.CRITICAL, 2, 30);
+            addModel(worker, "invoices", Priority.BULK, 0, 80);
+            addPipeline(worker, Priority.CRITICAL, "child", "child");
+        }
+        List<Request> requests = new ArrayList<>();
+        for (int millis = 0; millis < 10_000; millis++) {
+            if (pool.random.nextDouble() < 0.18) {
+                requests.add(pool.sendRequest(0, "pipeline"));
+            }
+            if (millis > 2000) {
+                pool.sendRequest(0, "invoices");
+            }
+            if (millis == 5000) {
+                pool.workers.getFirst().setPaused(true);
+            }
+            pool.clock.advanceBy(MILLISECOND);
+        }
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(requests).allMatch(request -> request.replyCount == 1);
+        assertThat(requests.stream().filter(request -> !request.hasResult())).hasSizeLessThan(requests.size() / 100);
+    }
+}
