@@ -87,6 +87,11 @@ public final class PolicySnapshot {
     private static List<String> listTerms(ModelPolicy model) {
         List<String> terms = new ArrayList<>();
         model.getApprovedList().forEach(artifact -> terms.add(artifact.getDigest()));
+        model.getApprovedList().stream()
+                .filter(ApprovedArtifact::hasEnvironment)
+                .map(artifact -> artifact.getEnvironment().getDigest())
+                .distinct()
+                .forEach(terms::add);
         if (hasReserve(model)) {
             terms.add(RESERVED);
         }
@@ -247,6 +252,7 @@ public final class PolicySnapshot {
         return findApproval(findApprovingModel(digest), digest);
     }
 
+    /** Also lists the models that have {@code digest} as an environment. */
     public List<String> listApprovingModels(String digest) {
         return models.listByTerm(digest).stream().map(ModelPolicy::getName).toList();
     }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The inotify events of a tree, for the life of the process. The JDK's {@code WatchService} reports through a thread, so
+ * The inotify events of a tree. The JDK's {@code WatchService} reports through a thread, so
  * a result could overtake the report. Not thread-safe.
  */
 final class DirectoryWatch {
@@ -61,6 +61,9 @@ final class DirectoryWatch {
                     paths.filter(path -> Files.isDirectory(path, NOFOLLOW_LINKS))
                             .toList(),
                     CHANGE_EVENTS);
+        } catch (IOException e) {
+            Linux.closeDescriptor(descriptor);
+            throw e;
         }
     }
 
@@ -123,6 +126,11 @@ final class DirectoryWatch {
             case IN_Q_OVERFLOW -> listener.onOverflow();
             default -> listener.onChanged(resolveName(directory, paddedName));
         }
+    }
+
+    /** Must be called at most once. */
+    void close() {
+        Linux.closeDescriptor(descriptor);
     }
 
     /** An event of the directory itself has no name. */

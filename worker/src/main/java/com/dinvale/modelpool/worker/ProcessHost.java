@@ -9,6 +9,8 @@ import com.dinvale.modelpool.artifact.transfer.WorkerArtifacts;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.worker.process.ArtifactImage;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
+import com.dinvale.modelpool.worker.process.EnvironmentCache;
+import com.dinvale.modelpool.worker.process.EnvironmentImage;
 import com.dinvale.modelpool.worker.process.HostedInstance;
 import com.dinvale.modelpool.worker.process.ModelProcesses;
 import io.netty.buffer.ByteBuf;
@@ -23,10 +25,17 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
     private final WorkerArtifacts artifacts;
     private final ModelProcesses processes;
     private final CpuIsolation isolation;
+    private final EnvironmentCache environments;
     private final boolean fetchDeferred;
 
     /** With {@code fetchDeferred}, a fetch begins with the process, when evicted replicas have released their artifacts. */
-    ProcessHost(WorkerArtifacts artifacts, ModelProcesses processes, CpuIsolation isolation, boolean fetchDeferred) {
+    ProcessHost(
+            WorkerArtifacts artifacts,
+            ModelProcesses processes,
+            CpuIsolation isolation,
+            EnvironmentCache environments,
+            boolean fetchDeferred) {
+        this.environments = environments;
         this.fetchDeferred = fetchDeferred;
         this.isolation = isolation;
         this.artifacts = artifacts;
@@ -65,37 +74,54 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
         AtomicReference<@Nullable ArtifactLease> lease =
                 new AtomicReference<>(fetchDeferred ? null : artifacts.acquire(artifact, model.getPriority()));
         processes.keepSpare(model);
-        HostedInstance process =
-                processes.createInstance(model, replicaClass != ReplicaClass.STANDBY, events, new ArtifactImage() {
-                    @Override
-                    public CompletableFuture<VerifiedImage> loadImage() {
-                        ArtifactLease acquired = Objects.requireNonNullElseGet(
-                                lease.get(), () -> artifacts.acquire(artifact, model.getPriority()));
-                        lease.set(acquired);
-                        return acquired.loadImage(() -> isolation.registerVerifierThread(model.getPriority()));
-                    }
+        ArtifactImage image = new ArtifactImage() {
+            @Override
+            public CompletableFuture<VerifiedImage> loadImage() {
+                ArtifactLease acquired = Objects.requireNonNullElseGet(
+                        lease.get(), () -> artifacts.acquire(artifact, model.getPriority()));
+                lease.set(acquired);
+                return acquired.loadImage(() -> isolation.registerVerifierThread(model.getPriority()));
+            }
 
-                    @Override
-                    public long getSizeBytes() {
-                        return artifact.getSizeBytes();
-                    }
+            @Override
+            public long getSizeBytes() {
+                return artifact.getSizeBytes();
+            }
 
-                    @Override
-                    public long sampleProgress() {
-                        return Objects.requireNonNull(lease.get()).sampleProgress();
-                    }
+            @Override
+            public long sampleProgress() {
+                return Objects.requireNonNull(lease.get()).sampleProgress();
+            }
 
-                    @Override
-                    public void freeDiskSpace(long byteCount) {
-                        artifacts.freeDiskSpace(byteCount);
-                    }
+            @Override
+            public void freeDiskSpace(long byteCount) {
+                artifacts.freeDiskSpace(byteCount);
+            }
 
-                    @Override
-                    public void releaseImage() {
-                        Objects.requireNonNull(lease.get()).releaseImage();
-                    }
-                });
+            @Override
+            public void releaseImage() {
+                Objects.requireNonNull(lease.get()).releaseImage();
+            }
+        };
+        EnvironmentCache.Environment environment = acquireEnvironment(model, artifact);
+        HostedInstance process = processes.createInstance(
+                model,
+                replicaClass != ReplicaClass.STANDBY,
+                events,
+                environment == null ? image : new EnvironmentImage(image, environment));
+        if (environment != null) {
+            process.getExit().thenRun(environment::release);
+        }
         process.getExit().thenRun(() -> Optional.ofNullable(lease.get()).ifPresent(ArtifactLease::release));
         return process;
+    }
+
+    private EnvironmentCache.@Nullable Environment acquireEnvironment(ModelPolicy model, ApprovedArtifact artifact) {
+        return artifact.hasEnvironment() && model.getRuntime().equals("python")
+                ? environments.acquireEnvironment(
+                        artifact.getEnvironment().getDigest(),
+                        () -> artifacts.acquire(artifact.getEnvironment(), model.getPriority()),
+                        () -> isolation.registerVerifierThread(model.getPriority()))
+                : null;
     }
 }

@@ -24,6 +24,7 @@ import com.dinvale.modelpool.transport.http.NodeEndpoints;
 import com.dinvale.modelpool.transport.link.LeaderLink;
 import com.dinvale.modelpool.transport.link.LinkProtocol;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
+import com.dinvale.modelpool.worker.process.EnvironmentCache;
 import com.dinvale.modelpool.worker.process.ModelCommand;
 import com.dinvale.modelpool.worker.process.ModelProcesses;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -148,7 +149,12 @@ public final class WorkerNode implements RunningNode {
                 node.id(),
                 spec,
                 loop,
-                new ProcessHost(artifacts, processes, isolation, spec.getMaxArtifactBytes() > 0),
+                new ProcessHost(
+                        artifacts,
+                        processes,
+                        isolation,
+                        new EnvironmentCache(loop, node.dataDirectory().resolve("environments")),
+                        spec.getMaxArtifactBytes() > 0),
                 GatewaySession.PAYLOADS,
                 session);
         core.getEndpoint()

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.policy;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.ProcessSharing;
+import com.dinvale.modelpool.api.pool.Environments;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.pool.TenantSchema;
@@ -90,8 +91,8 @@ public record PoolChange(
     private void checkRevocations(PolicySnapshot current, List<Revocation> revocations) {
         Map<String, List<String>> approvingNamesByDigest = new HashMap<>();
         for (ModelPolicy model : models) {
-            for (String digest : ModelSchema.listDigests(model)) {
-                if (current.findApproval(model.getName(), digest) == null) {
+            for (String digest : EnvironmentApprovals.listAllDigests(model)) {
+                if (!EnvironmentApprovals.isApproved(current, model.getName(), digest)) {
                     approvingNamesByDigest
                             .computeIfAbsent(digest, _ -> new ArrayList<>())
                             .add(model.getName());
@@ -101,10 +102,15 @@ public record PoolChange(
         for (Revocation revocation : approvingNamesByDigest.isEmpty() ? List.<Revocation>of() : revocations) {
             String digest = revocation.getDigest();
             for (String name : approvingNamesByDigest.getOrDefault(digest, List.of())) {
-                if (revocation.getModel().equals(name) || current.findArtifact(digest) == null) {
-                    throw new ChangeRefusedException("models[" + name + "].approved_digests has "
-                            + digest + ", which revision " + revocation.getRevision() + " revoked for "
-                            + revocation.getModel() + "; approving it again needs reapprove");
+                if (revocation.getModel().equals(name)
+                        || current.listApprovingModels(digest).isEmpty()) {
+                    boolean environment = models.stream()
+                            .anyMatch(model -> model.getName().equals(name)
+                                    && Environments.listDigests(model).contains(digest));
+                    throw new ChangeRefusedException(
+                            "models[" + name + "]." + (environment ? "environment" : "approved_digests") + " has "
+                                    + digest + ", which revision " + revocation.getRevision() + " revoked for "
+                                    + revocation.getModel() + "; approving it again needs reapprove");
                 }
             }
         }

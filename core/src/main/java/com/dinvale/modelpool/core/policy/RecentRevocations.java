@@ -53,8 +53,8 @@ public final class RecentRevocations {
     public static List<Revocation> listRevocations(PolicySnapshot current, PolicySnapshot next) {
         ModelChanges reversed = current.compareModels(next);
         return reversed.changed().stream()
-                .flatMap(model -> ModelSchema.listDigests(model).stream()
-                        .filter(digest -> next.findApproval(model.getName(), digest) == null)
+                .flatMap(model -> EnvironmentApprovals.listAllDigests(model).stream()
+                        .filter(digest -> !EnvironmentApprovals.isApproved(next, model.getName(), digest))
                         .map(digest -> Revocation.newBuilder()
                                 .setModel(model.getName())
                                 .setDigest(digest)

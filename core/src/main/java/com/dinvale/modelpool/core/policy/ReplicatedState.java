@@ -293,8 +293,8 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
             List<Revocation> revocations = Stream.concat(
                             message.getRevocationsList().stream()
                                     .filter(revocation -> !changedNames.contains(revocation.getModel())
-                                            || nextPolicy.findApproval(revocation.getModel(), revocation.getDigest())
-                                                    == null),
+                                            || !EnvironmentApprovals.isApproved(
+                                                    nextPolicy, revocation.getModel(), revocation.getDigest())),
                             added.stream())
                     .toList();
             next.clearRevocations().addAllRevocations(selectNewest(revocations, MAX_REVOCATIONS));
@@ -321,8 +321,8 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
     }
 
     private boolean approvesDigest(ModelPolicy next) {
-        return next.getApprovedList().stream()
-                .anyMatch(artifact -> policy.findApproval(next.getName(), artifact.getDigest()) == null);
+        return EnvironmentApprovals.listAllDigests(next).stream()
+                .anyMatch(digest -> !EnvironmentApprovals.isApproved(policy, next.getName(), digest));
     }
 
     private void recordWorkers(WorkerDirectory changes, ControllerState.Builder next) {

@@ -1,15 +1,15 @@
 package com.dinvale.modelpool.core.routing;
 
-import com.dinvale.modelpool.api.proto.Priority;
-import com.dinvale.modelpool.api.proto.ChildCall;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.ChildCall;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.Progress;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
@@ -136,7 +136,8 @@ final class Attempt<P> {
                 .setSentNanos(sentNanos)
                 .setWaitingCount(call.queue.countCalls())
                 .setMaxWaitNanos(Math.min(target.maxWaitNanos(), lastStartNanos - sentNanos));
-        if (call.findLoweredPriority() instanceof Priority lowered) {
+        Priority lowered = call.findLoweredPriority();
+        if (lowered != null) {
             // The worker queues it behind the work that outranks it there.
             mode = DispatchMode.QUEUE;
             dispatch.setLoweredPriority(lowered).setMode(mode);

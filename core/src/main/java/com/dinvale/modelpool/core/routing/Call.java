@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.core.routing;
 
-import com.dinvale.modelpool.api.proto.Priority;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
@@ -11,6 +10,7 @@ import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.quota.TokenCallback;

@@ -23,8 +23,6 @@ final class ChildCalls<P> {
     /** A larger result waits on its worker for a buffer, unless it fits that of its inputs. */
     private static final int MIN_RESULT_CREDIT_BYTES = 32 << 10;
 
-    private static final Runnable NO_CLAIM = () -> {};
-
     private final Call<P> parent;
     private final ModelRoute<P> route;
     private final WorkerSession<P> session;
@@ -85,7 +83,7 @@ final class ChildCalls<P> {
         private @Nullable P attachedInputs;
 
         private @Nullable CallHandle<P> handle;
-        private Runnable claimRelease = NO_CLAIM;
+        private @Nullable Runnable claimRelease;
 
         /** The size of the largest result for which a buffer is claimed. */
         private int claimedBytes;
@@ -114,7 +112,8 @@ final class ChildCalls<P> {
         private @Nullable Failure findRefusal() {
             if (origin.depth > CallOrigin.MAX_DEPTH) {
                 return Failure.createInvalid(
-                        Reason.TOO_LARGE, "calls between models are nested more than " + CallOrigin.MAX_DEPTH + " deep");
+                        Reason.TOO_LARGE,
+                        "calls between models are nested more than " + CallOrigin.MAX_DEPTH + " deep");
             }
             if (!origin.tryTakeAttempt()) {
                 return Failure.createInvalid(
@@ -183,13 +182,20 @@ final class ChildCalls<P> {
         }
 
         private void replaceClaim(int byteCount, Runnable onGranted) {
-            claimRelease.run();
+            releaseClaim();
             claimedBytes = byteCount;
             claimRelease = claimBuffer(message.getModel(), byteCount, critical, () -> {
                 if (children.containsKey(message.getCallId()) && claimedBytes == byteCount) {
                     onGranted.run();
                 }
             });
+        }
+
+        private void releaseClaim() {
+            if (claimRelease != null) {
+                claimRelease.run();
+                claimRelease = null;
+            }
         }
 
         @Override
@@ -241,8 +247,7 @@ final class ChildCalls<P> {
 
         void releaseResources() {
             children.remove(message.getCallId());
-            claimRelease.run();
-            claimRelease = NO_CLAIM;
+            releaseClaim();
             if (attachedInputs != null) {
                 route.host.releasePayload(attachedInputs);
                 attachedInputs = null;

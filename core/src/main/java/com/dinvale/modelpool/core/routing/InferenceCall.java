@@ -1,8 +1,8 @@
 package com.dinvale.modelpool.core.routing;
 
-import org.jspecify.annotations.Nullable;
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Failure;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One inference request, as its sender presents it to the {@link Router}. It gets exactly one {@link #onResult} or

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.core.routing;
 
-import java.util.function.Function;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Reason;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,7 @@ final class ModelRoute<P> {
             LoadTracker loads,
             Occupancy occupancy,
             MachineLimiters machines,
- Function<InferenceCall<P>, @Nullable CallHandle<P>> callStarter) {}
+            Function<InferenceCall<P>, @Nullable CallHandle<P>> callStarter) {}
 
     ModelRoute(Shared<P> shared, ModelPolicy policy) {
         Scheduler scheduler = shared.context.scheduler;

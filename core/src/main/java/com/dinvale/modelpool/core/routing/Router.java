@@ -52,7 +52,8 @@ public final class Router<P> {
                 demand,
                 new LoadTracker(scheduler, null),
                 new Occupancy(null),
-                new MachineLimiters(context), this::startCall);
+                new MachineLimiters(context),
+                this::startCall);
         routes = new RouteTable<>(shared);
     }
 
@@ -87,7 +88,9 @@ public final class Router<P> {
     private @Nullable Failure checkRequest(InferenceCall<P> caller, @Nullable ModelRoute<P> route, String digest) {
         boolean isolated = shared.host().isIsolated();
         // An admitted request goes on during a drain, and so do its calls.
-        if ((draining && caller.getOrigin() == null) || isolated || !shared.host().hasLease()) {
+        if ((draining && caller.getOrigin() == null)
+                || isolated
+                || !shared.host().hasLease()) {
             return Refusals.createFailover(
                     draining ? Reason.DRAINING : Reason.POLICY_STALE,
                     "gateway '" + context.gatewayId + "' cannot serve model " + quote(caller.getModelName())

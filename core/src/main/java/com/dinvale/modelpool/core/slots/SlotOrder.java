@@ -1,10 +1,10 @@
 package com.dinvale.modelpool.core.slots;
 
-import java.util.Objects;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Priority;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,9 @@ final class SlotOrder<P> {
 
     /** Returns the rank of a replica's claim and priority; 0 is the highest. */
     int getRank(SlotReplica<P> replica) {
-        return switch (replica.findLoweredPriority() == null ? replica.usage.getClaim() : SlotUsage.Claim.BEYOND_RESERVE) {
+        return switch (replica.findLoweredPriority() == null
+                ? replica.usage.getClaim()
+                : SlotUsage.Claim.BEYOND_RESERVE) {
             case OVERDUE -> 0;
             case WITHIN_RESERVE -> 1 + getPriorityRank(replica);
             case BORROWED -> 1 + PRIORITY_COUNT + getPriorityRank(replica);
@@ -88,7 +90,9 @@ final class SlotOrder<P> {
         List<Slot<P>> slots = table.getSlots();
         BitSet slotIndexes = new BitSet();
         int slotCount = table.countSlotsPerBatch(replica, includeShared);
-        for (int count = includeExclusive ? slotCount : Math.clamp(table.getSharedCount(), 1, slotCount); count > 0; count--) {
+        for (int count = includeExclusive ? slotCount : Math.clamp(table.getSharedCount(), 1, slotCount);
+                count > 0;
+                count--) {
             Slot<P> selected = null;
             for (int index = 0; index < slots.size(); index++) {
                 Slot<P> slot = slots.get(index);

@@ -139,7 +139,8 @@ public final class SlotReplica<P> {
     @Nullable
     Batch<P> findSuspendedBatch(boolean sharedSlot) {
         for (int index = 0; index < batches.size(); index++) {
-            if (batches.get(index).isSuspended() && (sharedSlot || !batches.get(index).isLowered())) {
+            if (batches.get(index).isSuspended()
+                    && (sharedSlot || !batches.get(index).isLowered())) {
                 return batches.get(index);
             }
         }
@@ -178,7 +179,9 @@ public final class SlotReplica<P> {
                 competing.add(batch.attempts.getFirst());
             }
         }
-        if (competing.isEmpty() || heldSharedCount > loweredSlotCount || !competing.stream().allMatch(Attempt::isLowered)) {
+        if (competing.isEmpty()
+                || heldSharedCount > loweredSlotCount
+                || !competing.stream().allMatch(Attempt::isLowered)) {
             return null;
         }
         return competing.stream().allMatch(attempt -> attempt.dispatch.getLoweredPriority() == Priority.BULK)

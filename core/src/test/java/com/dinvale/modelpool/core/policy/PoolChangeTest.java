@@ -83,6 +83,28 @@ class PoolChangeTest {
     }
 
     @Test
+    void environmentIsApprovedWithItsDigestAndRevokedLikeOne() {
+        String plain = TRIAGE.replace("quota:", "runtime: python, quota:");
+        String packed = plain.replace("quota:", "environment: $B, quota:");
+        applyModels(packed);
+        assertThat(getTriage().getApproved(0).getEnvironment().getSizeBytes()).isEqualTo(300);
+        assertThat(PoolChange.indexArtifacts(state.policy())).containsOnlyKeys(DIGEST_A, DIGEST_B);
+        assertThat(state.policy().findApproval("triage", DIGEST_B)).isNull();
+        assertThatThrownBy(() -> applyModels(plain)).hasMessageContaining("no environment, but it is approved with");
+
+        state = state.applyCommand(createCommand(plain, false, true).build());
+
+        assertThat(state.message().getLastRevokingRevision())
+                .isEqualTo(state.policy().getRevision());
+        assertThatThrownBy(() -> applyModels(plain + ", " + packed.replace("triage", "other")))
+                .hasMessageContaining("models[other].environment has " + DIGEST_B + ", which revision");
+        state = state.applyCommand(createCommand(packed, false, true).build());
+        assertThat(state.message().getLastRevokingRevision())
+                .isEqualTo(state.policy().getRevision());
+        assertThat(state.message().getRevocationsList()).isEmpty();
+    }
+
+    @Test
     void changeOfAQuotaNeedsNoFence() {
         applyModels(TRIAGE);
         double rate = getTriage().getQuotaRate();

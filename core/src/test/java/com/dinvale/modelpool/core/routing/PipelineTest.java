@@ -29,7 +29,8 @@ class PipelineTest {
     }
 
     private void addPipeline(Worker worker, Priority priority, String... calledModels) {
-        addModel(worker, "pipeline", priority, priority == Priority.CRITICAL ? 1 : 0, 2).calledModels = List.of(calledModels);
+        addModel(worker, "pipeline", priority, priority == Priority.CRITICAL ? 1 : 0, 2).calledModels =
+                List.of(calledModels);
         pool.clock.advanceBy(10 * MILLISECOND);
     }
 
@@ -64,7 +65,8 @@ class PipelineTest {
         assertThat(pool.countAttempts("pipeline", AttemptEvent.HEDGED)).isZero();
         assertThat(child.dispatches).hasSize(16).allSatisfy(dispatch -> {
             assertThat(dispatch.getTenant()).isEqualTo("tenant");
-            assertThat(dispatch.getStopNanos() - requests.getFirst().arrivalNanos).isLessThan(SECOND);
+            assertThat(dispatch.getStopNanos() - requests.getFirst().arrivalNanos)
+                    .isLessThan(SECOND);
         });
     }
 
@@ -84,6 +86,23 @@ class PipelineTest {
     }
 
     @Test
+    void workerWithAnOlderPolicyServesNoReplacedEnvironment() {
+        Worker worker = pool.addWorker(1);
+        addPipeline(worker, Priority.STANDARD);
+        worker.stalePolicy = pool.policy;
+        worker.endpoint.setHasLeader(true);
+        assertThat(runRequest().getStatus()).isEqualTo("OK");
+
+        pool.changeModel(
+                "pipeline",
+                model -> model.getApprovedBuilder(0).getEnvironmentBuilder().setDigest("sha256:e"));
+
+        assertThat(runRequest().hasResult()).isFalse();
+        worker.stalePolicy = null;
+        assertThat(runRequest().getStatus()).isEqualTo("OK");
+    }
+
+    @Test
     void depthIsLimited() {
         addPipeline(pool.addWorker(1), Priority.STANDARD, "pipeline");
 
@@ -94,7 +113,10 @@ class PipelineTest {
     void childrenShareOneBudgetOfAttempts() {
         ModelProcess child = addModel(pool.addWorker(64), "child", Priority.STANDARD, 0, 1);
         addModel(pool.addWorker(8), "middle", Priority.STANDARD, 0, 1).calledModels = Collections.nCopies(50, "child");
-        addPipeline(pool.addWorker(1), Priority.STANDARD, Collections.nCopies(6, "middle").toArray(String[]::new));
+        addPipeline(
+                pool.addWorker(1),
+                Priority.STANDARD,
+                Collections.nCopies(6, "middle").toArray(String[]::new));
 
         assertThat(getMessage(runRequest())).contains("has used its 256 attempts");
         assertThat(child.executionCount).isEqualTo(250);
@@ -130,7 +152,10 @@ class PipelineTest {
         IntStream.range(0, 20).forEach(_ -> runRequest());
         Request request = pool.sendRequest(0, "pipeline");
         pool.clock.advanceBy(MILLISECOND / 2);
-        Worker used = workers.stream().filter(worker -> worker.slots.countBusySlots() > 0).findAny().orElseThrow();
+        Worker used = workers.stream()
+                .filter(worker -> worker.slots.countBusySlots() > 0)
+                .findAny()
+                .orElseThrow();
         pool.clock.advanceBy(10 * MILLISECOND);
 
         used.setPaused(true);
@@ -158,7 +183,8 @@ class PipelineTest {
         assertThat(direct.latencyNanos).isLessThan(21 * MILLISECOND);
         assertThat(other.latencyNanos).isLessThan(101 * MILLISECOND);
         assertThat(pipeline.getStatus()).isEqualTo("OK");
-        assertThat(child.dispatches.stream().filter(Dispatch::hasLoweredPriority)).hasSize(child.sharedExecutionCount);
+        assertThat(child.dispatches.stream().filter(Dispatch::hasLoweredPriority))
+                .hasSize(child.sharedExecutionCount);
         assertThat(child.executionCount - child.sharedExecutionCount).isOne();
     }
 

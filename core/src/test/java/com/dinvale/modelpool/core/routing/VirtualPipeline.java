@@ -46,8 +46,8 @@ final class VirtualPipeline implements ReplicaExecutor.Execution {
         outcomes.stream()
                 .filter(child -> child.output() == null)
                 .findFirst()
-                .ifPresent(child ->
-                        outcome = new RequestOutcome<>(Completed.Status.MODEL_FAILED, child.errorMessage(), null, false, true));
+                .ifPresent(child -> outcome =
+                        new RequestOutcome<>(Completed.Status.MODEL_FAILED, child.errorMessage(), null, false, true));
     }
 
     @Override

@@ -1,15 +1,15 @@
 package com.dinvale.modelpool.core.routing;
 
-import com.dinvale.modelpool.api.proto.Dispatch;
-import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.DemandReport;
+import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -591,7 +591,13 @@ final class VirtualPool {
                 dispatches.add(completion.getDispatch(0));
             }
             if (!calledModels.isEmpty()) {
-                return new VirtualPipeline(VirtualPool.this, slotIndexes, serviceNanos.getAsLong(), calledModels, inputs.getFirst(), completion);
+                return new VirtualPipeline(
+                        VirtualPool.this,
+                        slotIndexes,
+                        serviceNanos.getAsLong(),
+                        calledModels,
+                        inputs.getFirst(),
+                        completion);
             }
             for (Request input : inputs) {
                 input.executionCount++;

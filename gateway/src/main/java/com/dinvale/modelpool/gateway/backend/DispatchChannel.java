@@ -1,9 +1,9 @@
 package com.dinvale.modelpool.gateway.backend;
 
-import com.dinvale.modelpool.api.proto.ChildResult;
-import com.dinvale.modelpool.api.proto.ChildCredit;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ChildCredit;
+import com.dinvale.modelpool.api.proto.ChildResult;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;

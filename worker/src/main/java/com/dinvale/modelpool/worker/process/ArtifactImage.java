@@ -15,6 +15,11 @@ public interface ArtifactImage {
         return null;
     }
 
+    /** Returns how the files of the model's environment differ from the approved ones, or null if they do not. */
+    default @Nullable String findEnvironmentChange() {
+        return null;
+    }
+
     /** Returns the size that the policy gives, or 0. */
     default long getSizeBytes() {
         return 0;

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.worker.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.ExecutionShape;
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.proto.InputChecksum;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -178,7 +180,13 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
 
     private void onImageLoaded(VerifiedImage verified, @Nullable Throwable failure) {
         if (failure != null) {
-            reportFailure(ReplicaFailure.Kind.FETCH_FAILED, String.valueOf(failure.getMessage()));
+            Throwable cause =
+                    failure instanceof CompletionException ? Objects.requireNonNull(failure.getCause()) : failure;
+            reportFailure(
+                    cause instanceof InvalidInputException
+                            ? ReplicaFailure.Kind.LOAD_FAILED
+                            : ReplicaFailure.Kind.FETCH_FAILED,
+                    String.valueOf(cause.getMessage()));
         } else if (state == State.STARTING) {
             artifact = verified;
             handOverNanos = context.loop().getNanos();
@@ -243,6 +251,12 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
     public void onFrame(ModelConnection connection, byte kind, ModelConnection.Cost cost, ByteBuf body)
             throws IOException {
         if (state == State.STOPPED) {
+            return;
+        }
+        String change = image.findEnvironmentChange();
+        if (change != null) {
+            reportFailure(
+                    state == State.READY ? ReplicaFailure.Kind.CRASHED : ReplicaFailure.Kind.FETCH_FAILED, change);
             return;
         }
         if (!connection.equals(control)) {

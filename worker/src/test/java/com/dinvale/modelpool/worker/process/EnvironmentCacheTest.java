@@ -1,0 +1,111 @@
+package com.dinvale.modelpool.worker.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.artifact.ArtifactLease;
+import com.dinvale.modelpool.artifact.VerifiedImage;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.worker.process.EnvironmentCache.Environment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EnvironmentCacheTest {
+    private final NodeLoop loop = new NodeLoop("worker");
+    private final AtomicInteger fetchCount = new AtomicInteger();
+    private Path directory;
+    private EnvironmentCache cache;
+
+    @BeforeEach
+    void createCache(@TempDir Path temporaryDirectory) {
+        directory = temporaryDirectory;
+        cache = new EnvironmentCache(loop, directory.resolve("environments"));
+    }
+
+    @AfterEach
+    void closeLoop() {
+        loop.close();
+    }
+
+    /** {@code script} fills the directory {@code venv}. */
+    private Path packEnvironment(String script) throws IOException, InterruptedException {
+        String command = "mkdir -p venv/bin && cd venv && " + script + " && cd .. && tar czf venv.tar.gz venv";
+        assertThat(new ProcessBuilder("sh", "-c", command)
+                        .directory(directory.toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
+        return directory.resolve("venv.tar.gz");
+    }
+
+    private Environment acquireEnvironment(Path archive) {
+        ArtifactLease lease = new ArtifactLease() {
+            @Override
+            public CompletableFuture<Path> getFile() {
+                return CompletableFuture.completedFuture(archive);
+            }
+
+            @Override
+            public CompletableFuture<VerifiedImage> loadImage(Runnable threadInitializer) {
+                fetchCount.incrementAndGet();
+                return getFile().thenApply(VerifiedImage::ofImmutableFile);
+            }
+
+            @Override
+            public long sampleProgress() {
+                return 0;
+            }
+
+            @Override
+            public void releaseImage() {}
+
+            @Override
+            public void release() {}
+        };
+        return loop.callAndWait(() -> cache.acquireEnvironment("sha256:e", () -> lease, () -> {}));
+    }
+
+    @Test
+    void replicasShareOneCopyUntilItChanges() throws Exception {
+        Path archive = packEnvironment("ln -s /bin/sh bin/python && echo 1 >module.py && touch -d @1000000 module.py");
+        Environment first = acquireEnvironment(archive);
+        Path prefix = first.getPrefix().join();
+        loop.execute(first::release);
+        Environment second = acquireEnvironment(archive);
+
+        assertThat(second.getPrefix().join()).isEqualTo(prefix);
+        assertThat(fetchCount).hasValue(1);
+        Path module = prefix.resolve("module.py");
+        assertThat(Files.getLastModifiedTime(module).toInstant()).isEqualTo(Instant.ofEpochSecond(1_000_000));
+        assertThat(loop.callAndWait(() -> String.valueOf(second.findChange()))).isEqualTo("null");
+
+        Files.writeString(Files.setPosixFilePermissions(module, PosixFilePermissions.fromString("rw-------")), "2");
+
+        assertThat(loop.callAndWait(() -> String.valueOf(second.findChange())))
+                .contains("'venv/module.py' has changed");
+        assertThat(acquireEnvironment(archive).getPrefix().join().resolve("module.py"))
+                .hasContent("1");
+    }
+
+    @Test
+    void archiveWithoutAnInterpreterNamesWhatItLacks() throws Exception {
+        Path archive = packEnvironment("touch bin/other");
+        assertThatThrownBy(() -> acquireEnvironment(archive).getPrefix().join())
+                .hasCauseInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("has 0 files bin/python");
+
+        packEnvironment("ln -s /absent/python3 bin/python");
+        assertThatThrownBy(() -> acquireEnvironment(archive).getPrefix().join())
+                .hasMessageContaining("links to an interpreter that this worker lacks");
+    }
+}
