@@ -56,5 +56,8 @@ The last two include the start of JVMs on the busy CPUs, and the 3 s for which m
 - The first run ended after 38 minutes because the thread that rolls out digests had died, and the harness lost its exception. The second
   run showed the cause: one digest is a byte larger than the other, so its rollout raises the reserve's memory, and gets 409 while fewer
   than three workers are back. That is as documented. The harness now repeats such a rollout while half of the workers are out.
+- A run at cd22ced6 ended after 17 minutes and 31 episodes, because a controller got `EIO` from its disk after a power cut. The kernel's log showed
+  that four of the six file systems had not been unmounted: a mount namespace that another program had created meanwhile held copies of the
+  mounts, so `mount` attached the file system that had been shut down. Each mount now uses a new copy of the image. No promise was violated in that run.
 - The quota check was quadratic in the admitted requests, and the durability check in the reads. With a segment tree and a sweep, all checks
   of 460,000 requests take half a minute. On the first 25,000 requests, the old and the new quota check gave the same excess for three models.

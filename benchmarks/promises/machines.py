@@ -31,13 +31,17 @@ class Disk:
 
     def mount(self, content: str) -> None:
         """Mounts the disk with its "own" content, the "old" content of the last snapshot, or "empty"."""
-        if content == "old":
-            run_command("cp", "--sparse=always", self.snapshot, self.image)
-        elif content == "empty":
+        # Another program's mount namespace may still hold the file system that was shut down. For the same image file,
+        # mount would reuse its loop device and so that file system.
+        next_image = self.mount_point.with_suffix(".next")
+        if content == "empty":
             self.mount_point.mkdir(parents=True, exist_ok=True)
-            self.image.write_bytes(b"")
-            os.truncate(self.image, IMAGE_BYTES)
-            run_command("mkfs.ext4", "-q", self.image)
+            next_image.write_bytes(b"")
+            os.truncate(next_image, IMAGE_BYTES)
+            run_command("mkfs.ext4", "-q", next_image)
+        else:
+            run_command("cp", "--sparse=always", self.snapshot if content == "old" else self.image, next_image)
+        next_image.replace(self.image)
         run_command("mount", "-o", "loop", self.image, self.mount_point)
         if content == "empty":
             (self.mount_point / "lost+found").rmdir()
