@@ -17,9 +17,13 @@ public final class ProcessSharing {
 
     private ProcessSharing() {}
 
+    public static long estimateSessionBytes(long artifactBytes) {
+        return SESSION_SIZE_FACTOR * artifactBytes + SESSION_OVERHEAD_BYTES;
+    }
+
     /** Returns the memory of a replica whose artifact has {@code sizeBytes}, if the pool file gives none. */
     public static long deriveMemoryBytes(ModelPolicyOrBuilder model, long sizeBytes) {
-        long sessionBytes = SESSION_SIZE_FACTOR * sizeBytes + SESSION_OVERHEAD_BYTES;
+        long sessionBytes = estimateSessionBytes(sizeBytes);
         if (countsOnlySession(model, model.getRuntime(), sessionBytes)
                 && mayShare(model, model.getRuntime(), sessionBytes)) {
             return sessionBytes;

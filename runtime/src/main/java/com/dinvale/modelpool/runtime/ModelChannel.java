@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A model process's blocking end of one {@link ModelProtocol} connection, confined to one thread except for {@link #sendDetail} and {@link #sendSplit}. */
+/** A model process's blocking end of one {@link ModelProtocol} connection, confined to one thread except for {@link #sendFrame} and {@link #sendSplit}. */
 final class ModelChannel implements AutoCloseable {
     /** Only the pages that frames have used are resident. */
     private static final int BUFFER_BYTES = 128 << 10;
@@ -173,12 +173,8 @@ final class ModelChannel implements AutoCloseable {
         }
     }
 
-    private static byte[] encodeText(String text) {
+    static byte[] encodeText(String text) {
         return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)).getBytes(UTF_8);
-    }
-
-    void sendDetail(String detail) throws IOException {
-        sendFrame(ModelProtocol.DETAIL, encodeText(detail));
     }
 
     void sendFrame(byte kind, byte[] body) throws IOException {

@@ -145,6 +145,9 @@ public final class ModelProtocol {
     /** From the process: which call of a request had no result. */
     public static final byte DEPENDENCY_FAILED = 43;
 
+    /** From a shared process, unasked: the 4-byte id of a model, and the 8-byte size of its largest request so far. */
+    public static final byte MEMORY_PEAK = 22;
+
     /** How a request is kept from using a slot that it has lost. */
     public enum Suspension {
         /** It computes on its thread. The worker stops the process, or moves the thread to another slot's CPU. In a shared process, {@link #SUSPEND} also blocks the thread before its next operator. */

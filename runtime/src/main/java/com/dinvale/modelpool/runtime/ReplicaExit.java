@@ -22,11 +22,16 @@ final class ReplicaExit {
     }
 
     /** The worker adds {@code detail} to the message of the replica's failure, unless another call replaces it. */
-    static synchronized void reportDetail(String detail) {
+    static void reportDetail(String detail) {
+        sendControlFrame(ModelProtocol.DETAIL, ModelChannel.encodeText(detail));
+    }
+
+    /** Has no effect without a worker. */
+    static synchronized void sendControlFrame(byte kind, byte[] body) {
         ModelChannel channel = control;
         try {
             if (channel != null) {
-                channel.sendDetail(detail);
+                channel.sendFrame(kind, body);
             }
         } catch (IOException expected) {
             // The worker is gone.

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.runtime;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,8 @@ final class SharedMemoryMonitor implements AllocationHook.TensorAllocator {
         private final long initialFaultCount = ThreadCounters.getCurrent().countPageFaults();
         private long baseBytes = sampledBytes;
         private long tensorBytes;
+        private long peakBytes;
+        private LongConsumer peakListener = _ -> {};
         /** A thread that grows to this size after it was stopped ends the process. */
         private long fatalBytes;
 
@@ -49,10 +52,15 @@ final class SharedMemoryMonitor implements AllocationHook.TensorAllocator {
             return exceeded;
         }
 
-        /** Returns whether the thread has added more than {@code byteCount} to the process's {@code residentBytes}. */
+        /** Returns the most that the thread can have added to the process's {@code residentBytes}. */
+        private long measureGrowth(long residentBytes) {
+            return Math.min(
+                    residentBytes - baseBytes,
+                    (ThreadCounters.readPageFaults(threadId) - initialFaultCount) * PageTable.PAGE_BYTES);
+        }
+
         private boolean hasGrownBeyond(long byteCount, long residentBytes) {
-            return residentBytes - baseBytes > byteCount
-                    && (ThreadCounters.readPageFaults(threadId) - initialFaultCount) * PageTable.PAGE_BYTES > byteCount;
+            return residentBytes - baseBytes > byteCount && measureGrowth(residentBytes) > byteCount;
         }
 
         /** Returns whether more than {@code byteCount} of what the thread has added is still in use. */
@@ -78,6 +86,8 @@ final class SharedMemoryMonitor implements AllocationHook.TensorAllocator {
                 AllocationHook.cancelFailure();
                 ProcessMemory.releaseFreedMemory();
                 checkAccounts();
+            } else {
+                peakListener.accept(peakBytes);
             }
         }
     }
@@ -92,10 +102,17 @@ final class SharedMemoryMonitor implements AllocationHook.TensorAllocator {
         Thread.ofPlatform().name("memory-monitor").daemon().start(this::monitorProcess);
     }
 
-    /** Each request may take {@code limitBytes}, and the allowance for its inputs. */
-    RequestMemory limitRequests(long limitBytes) {
-        return (control, inputBytes, stopAction) -> openAccount(
-                control, control.getThreadId(), limitBytes + ModelProtocol.REQUEST_COPY_COUNT * inputBytes, stopAction);
+    /** Each request may take {@code limitBytes} and the allowance for its inputs. {@code peakListener} gets what it took. */
+    RequestMemory limitRequests(long limitBytes, LongConsumer peakListener) {
+        return (control, inputBytes, stopAction) -> {
+            Account account = openAccount(
+                    control,
+                    control.getThreadId(),
+                    limitBytes + ModelProtocol.REQUEST_COPY_COUNT * inputBytes,
+                    stopAction);
+            account.peakListener = peakListener;
+            return account;
+        };
     }
 
     /** Called on the thread of the load, which fails by an allocation beyond {@code limitBytes}. */
@@ -132,6 +149,7 @@ final class SharedMemoryMonitor implements AllocationHook.TensorAllocator {
             own.exceeded = true;
         } else {
             own.tensorBytes += TensorHeap.getBlockBytes(byteCount);
+            own.peakBytes = Math.max(own.peakBytes, own.tensorBytes);
             allocatedBytes += address == UNMANAGED ? 0 : TensorHeap.getBlockBytes(byteCount);
         }
         return address;
@@ -174,6 +192,8 @@ final class SharedMemoryMonitor implements AllocationHook.TensorAllocator {
                 account.fatalBytes = sampledBytes - account.baseBytes + account.limitBytes;
                 AllocationHook.failAllocation(account.thread);
                 account.stopAction.run();
+            } else if (sampledBytes - account.baseBytes > account.peakBytes) {
+                account.peakBytes = Math.max(account.peakBytes, account.measureGrowth(sampledBytes));
             }
         }
     }

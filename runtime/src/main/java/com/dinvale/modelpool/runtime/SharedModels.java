@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The models of a shared process, by the ids that the worker gives them. Thread-safe. */
@@ -24,6 +25,8 @@ final class SharedModels {
 
     /** Freed pages return to the kernel once models with this much memory have been unloaded and not replaced. */
     private static final long TRIM_BYTES = 32 << 20;
+
+    private static final long PEAK_STEP_BYTES = 1 << 20;
 
     private record Entry(BatchRunner runner, long memoryBytes) {}
 
@@ -67,7 +70,7 @@ final class SharedModels {
         Model model;
         try {
             model = runtime == ModelRuntime.ONNX
-                    ? loadOnnxModel(artifact, memoryBytes, limitBytes, threadId)
+                    ? loadOnnxModel(modelId, artifact, memoryBytes, limitBytes, threadId)
                     : new SyntheticModel(artifact, memoryBytes);
         } catch (InvalidInputException e) {
             throw runtime.explainRejection(artifact, e);
@@ -89,7 +92,8 @@ final class SharedModels {
         }
     }
 
-    private Model loadOnnxModel(Path artifact, long memoryBytes, long limitBytes, int threadId) throws IOException {
+    private Model loadOnnxModel(int modelId, Path artifact, long memoryBytes, long limitBytes, int threadId)
+            throws IOException {
         if (FileType.detectType(ByteSource.ofFile(artifact)).isArchive()) {
             throw new NotShareableException("its artifact is an archive");
         }
@@ -97,7 +101,8 @@ final class SharedModels {
         long budgetBytes = limitBytes + ModelProtocol.RUNTIME_HEADROOM_BYTES;
         SharedMemoryMonitor memory = getMonitor();
         try (SharedMemoryMonitor.Account load = memory.registerLoad(threadId, budgetBytes + artifactBytes)) {
-            Model model = OnnxModel.loadShared(artifact, memory.limitRequests(budgetBytes - artifactBytes));
+            Model model = OnnxModel.loadShared(
+                    artifact, memory.limitRequests(budgetBytes - artifactBytes, createPeakReporter(modelId)));
             if (!load.hasExceededMemory() && !load.retainsMoreThan(memoryBytes + SESSION_TOLERANCE_BYTES)) {
                 return model;
             }
@@ -106,6 +111,21 @@ final class SharedModels {
             // A process of its own measures exactly, and so decides whether the load fails.
         }
         throw new NotShareableException("its session needs more than " + memoryBytes + " bytes");
+    }
+
+    private static LongConsumer createPeakReporter(int modelId) {
+        AtomicLong reportedBytes = new AtomicLong();
+        return byteCount -> {
+            if (byteCount > reportedBytes.get() + PEAK_STEP_BYTES) {
+                reportedBytes.accumulateAndGet(byteCount, Math::max);
+                ReplicaExit.sendControlFrame(
+                        ModelProtocol.MEMORY_PEAK,
+                        ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+                                .putInt(modelId)
+                                .putLong(byteCount)
+                                .array());
+            }
+        };
     }
 
     private synchronized SharedMemoryMonitor getMonitor() {

@@ -178,6 +178,7 @@ class SharedProcessTest {
                 .join();
 
         assertThat(large.outputs()).as("%s", large.message()).hasSize(1);
+        waitUntil("the report of the peak", () -> worker.getPeakMemoryBytes("rows") > 90_000_000);
         assertThat(excessive).allSatisfy(reply -> {
             Completed completed = reply.join().message().getCompleted();
             assertThat(completed.getStatus()).isEqualTo(Completed.Status.MODEL_FAILED);

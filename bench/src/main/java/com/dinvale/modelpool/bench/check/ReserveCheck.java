@@ -7,11 +7,13 @@ import com.dinvale.modelpool.bench.history.HistoryEvent.ReplicaStatus;
 import com.dinvale.modelpool.bench.history.HistoryEvent.WorkerStatus;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import com.dinvale.modelpool.bench.scenario.Scenario.ModelGroup;
+import com.dinvale.modelpool.bench.scenario.Workload;
 import com.dinvale.modelpool.bench.scenario.Workload.Model;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -126,14 +128,17 @@ final class ReserveCheck extends PromiseCheck {
     }
 
     private void checkRoom(WorkerStatus worker) {
-        long[] sizes = worker.replicas().stream()
+        List<Workload.Model> models = worker.replicas().stream()
                 .filter(replica -> replica.hasReadyState() || replica.state().equals("loading"))
-                .mapToInt(replica -> workload.findModelIndex(replica.model()))
-                .filter(model -> model >= 0)
-                .mapToLong(model ->
-                        workload.computeMemoryBytes(workload.getModels().get(model)))
-                .toArray();
-        if (sizes.length > workload.getScenario().pool().workerMaxModels()
+                .map(replica -> workload.findModelIndex(replica.model()))
+                .filter(index -> index >= 0)
+                .map(workload.getModels()::get)
+                .toList();
+        long[] sizes = models.stream().mapToLong(workload::computeMemoryBytes).toArray();
+        long processCount = models.stream()
+                .filter(model -> !model.group().mayShareProcess())
+                .count();
+        if (processCount > workload.getScenario().pool().workerMaxModels()
                 || Arrays.stream(sizes).sum() > workload.computeWorkerMemoryBytes()) {
             addViolation(() -> formatText(
                     "%s holds %d replicas with %d bytes, more than it has room for",

@@ -68,6 +68,10 @@ public record Scenario(
             return priority.equals("critical");
         }
 
+        public boolean mayShareProcess() {
+            return "shared".equals(isolation) && !hasCriticalPriority() && reserveSlots == 0 && minReplicas == 0;
+        }
+
         public long computeDeadlineMicros() {
             return Math.round(deadlineMs * 1000);
         }

@@ -80,7 +80,10 @@ public final class UpCommand implements Runnable {
     @Nullable
     Long workerMemory;
 
-    @Option(names = "--worker-max-models", paramLabel = "N", description = "Replicas per worker that have a process of their own (default: 3).")
+    @Option(
+            names = "--worker-max-models",
+            paramLabel = "N",
+            description = "Replicas per worker that have a process of their own (default: 3).")
     @Nullable
     Integer workerMaxModels;
 

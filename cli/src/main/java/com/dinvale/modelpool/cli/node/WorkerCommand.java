@@ -53,7 +53,10 @@ public final class WorkerCommand extends NodeCommand {
     @Nullable
     Long memoryBytes;
 
-    @Option(names = "--max-models", paramLabel = "N", description = "Limit on the replicas that have a process of their own (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--max-models",
+            paramLabel = "N",
+            description = "Limit on the replicas that have a process of their own (default: ${DEFAULT-VALUE}).")
     int maxModels = 8;
 
     @Option(

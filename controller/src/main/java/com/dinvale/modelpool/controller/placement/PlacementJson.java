@@ -50,7 +50,10 @@ final class PlacementJson {
                     .put("class", formatKeyword(replica.getReplicaClass()))
                     .put("exclusive_slots", replica.getExclusiveSlots())
                     .put("reserved_share", replica.getReservedShare())
-                    .put("memory_bytes", replica.getMemoryBytes());
+                    .put("memory_bytes", replica.getMemoryBytes())
+                    .put(
+                            "isolation",
+                            replica.getShared() ? "shared" : replica.getQuarantined() ? "quarantined" : "process");
         }
         return json;
     }

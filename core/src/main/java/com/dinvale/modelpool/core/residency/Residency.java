@@ -710,7 +710,9 @@ final class Residency<P> {
         @Override
         public void onMemoryPeak(long bytes) {
             // Each report costs the leader, so small steps are left out.
-            if (bytes - peakMemoryBytes > Math.max(peakMemoryBytes / 32, MIN_PEAK_STEP_BYTES)) {
+            if (state != ReplicaState.READY) {
+                peakMemoryBytes = Math.max(peakMemoryBytes, bytes);
+            } else if (bytes - peakMemoryBytes > Math.max(peakMemoryBytes / 32, MIN_PEAK_STEP_BYTES)) {
                 peakMemoryBytes = bytes;
                 publishChange();
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaState;
@@ -25,21 +26,26 @@ class WorkerPropertiesTest {
 
     @Property(tries = 300, seed = "1", shrinking = ShrinkingMode.OFF)
     void keepsItsLimitsAndAnswersEveryDispatchOnce(@ForAll long seed) {
-        checkRandomSteps(seed, false);
+        checkRandomSteps(seed, false, MODELS);
     }
 
     @Property(tries = 300, seed = "2", shrinking = ShrinkingMode.OFF)
     void keepsItsLimitsWithBatchesOnSeveralSlots(@ForAll long seed) {
-        checkRandomSteps(seed, true);
+        checkRandomSteps(seed, true, MODELS);
     }
 
-    private static void checkRandomSteps(long seed, boolean batching) {
+    @Property(tries = 200, seed = "3", shrinking = ShrinkingMode.OFF)
+    void keepsItsLimitsWithSharedReplicas(@ForAll long seed) {
+        checkRandomSteps(seed, false, List.of("c1", "s1", "s2-shared", "s3-shared", "b1-shared"));
+    }
+
+    private static void checkRandomSteps(long seed, boolean batching, List<String> models) {
         SplittableRandom random = new SplittableRandom(seed);
         int replicaCapacity = random.nextInt(2, 5);
         int maxModels = random.nextInt(2, 5);
         FakeWorker worker = new FakeWorker(SLOT_COUNT, replicaCapacity, maxModels);
         Map<Long, Long> latestStartNanos = new HashMap<>();
-        MODELS.forEach(worker::approveModel);
+        models.forEach(worker::approveModel);
         worker.onStart = () -> {
             FakeWorker.Start start = worker.starts.getLast();
             assertThat(worker.models).containsKey(start.model());
@@ -47,13 +53,21 @@ class WorkerPropertiesTest {
         };
 
         for (int step = 0; step < 1000; step++) {
-            applyRandomStep(worker, random, latestStartNanos);
+            applyRandomStep(worker, models, random, latestStartNanos);
+            if (worker.processes.stream().anyMatch(process -> process.shared)) {
+                // The changes that a shared process causes are reported together, by a timer.
+                worker.clock.advanceBy(0);
+            }
             for (int index = 0; batching && index < worker.processes.size(); index++) {
                 worker.processes.get(index).slotsPerBatch = 1 + index % SLOT_COUNT;
                 worker.processes.get(index).maxBatchSize = 1 + index % 4;
             }
 
-            assertThat(worker.listLiveProcesses()).hasSizeLessThanOrEqualTo(Math.min(replicaCapacity, maxModels));
+            assertThat(worker.listLiveProcesses()).hasSizeLessThanOrEqualTo(replicaCapacity);
+            assertThat(worker.listLiveProcesses().stream()
+                            .filter(process -> !process.shared)
+                            .count())
+                    .isLessThanOrEqualTo(maxModels);
             assertThat(worker.core.getReservedBytes())
                     .isEqualTo(worker.listLiveProcesses().size() * MODEL_BYTES);
             assertThat(worker.core.getSlots().getUnreservedSlots()).isGreaterThan(-1e-6);
@@ -74,8 +88,9 @@ class WorkerPropertiesTest {
         assertThat(worker.core.isEmpty()).isTrue();
     }
 
-    private static void applyRandomStep(FakeWorker worker, SplittableRandom random, Map<Long, Long> latestStartNanos) {
-        String model = MODELS.get(random.nextInt(MODELS.size()));
+    private static void applyRandomStep(
+            FakeWorker worker, List<String> models, SplittableRandom random, Map<Long, Long> latestStartNanos) {
+        String model = models.get(random.nextInt(models.size()));
         int action = random.nextInt(100);
         if (action < 60) {
             long timeoutNanos = random.nextLong(60 * MILLI);
@@ -104,9 +119,21 @@ class WorkerPropertiesTest {
                     .get(random.nextInt(worker.processes.size()))
                     .events
                     .onFailed(ReplicaFailure.Kind.CRASHED, "crashed");
+        } else if (action < 83 && model.endsWith("-shared")) {
+            disturbSharedReplica(worker, model, random);
         } else {
             worker.exitNanos = random.nextLong(50 * MILLI);
             worker.clock.advanceBy(random.nextLong(12 * MILLI));
+        }
+    }
+
+    private static void disturbSharedReplica(FakeWorker worker, String model, SplittableRandom random) {
+        if (random.nextBoolean()) {
+            worker.setPriority(model, Priority.forNumber(random.nextInt(3)));
+        } else {
+            worker.listLiveProcesses().stream()
+                    .filter(process -> process.shared)
+                    .forEach(process -> process.events.onInterrupted(random.nextInt(4) == 0));
         }
     }
 

@@ -250,6 +250,11 @@ final class SharedProcess implements ModelConnection.Listener, LoadReservations.
             getRunner().onReply(connection, frameKind, cost, body);
         } else if (frameKind == ModelProtocol.PROBE) {
             getRunner().onProbeReply(body);
+        } else if (frameKind == ModelProtocol.MEMORY_PEAK) {
+            SharedReplica replica = replicasById.get(body.readInt());
+            if (replica != null) {
+                replica.reportPeak(body.readLong());
+            }
         } else {
             failureDetail = ": " + body.toString(UTF_8);
         }

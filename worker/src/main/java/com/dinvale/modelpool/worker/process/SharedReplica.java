@@ -188,8 +188,17 @@ final class SharedReplica implements HostedInstance, LoadReservations.Load {
 
     private void reportReady(ModelSignature signature, long warmUpNanos) {
         if (!stopped) {
+            reportPeak(0);
             events.onReady(signature, warmUpNanos);
         }
+    }
+
+    /** The size of a session is not known exactly, so the peak has the estimate. */
+    void reportPeak(long requestBytes) {
+        events.onMemoryPeak(requestBytes
+                + (model.getRuntime().equals("onnx")
+                        ? Math.min(model.getMemoryBytes(), ProcessSharing.estimateSessionBytes(image.getSizeBytes()))
+                        : model.getMemoryBytes()));
     }
 
     void reportFailure(ReplicaFailure.Kind kind, String message) {
