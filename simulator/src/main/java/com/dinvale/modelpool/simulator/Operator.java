@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.ClientKey;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.TenantPolicy;
 import java.util.*;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,9 @@ final class Operator {
     static final String CRITICAL_MODEL = "receipt";
     static final long CRITICAL_DEADLINE_NANOS = 180 * World.MILLISECOND;
     static final List<String> OTHER_MODELS = List.of("invoice", "small");
+
+    /** What {@link #applyPool} lists. */
+    List<TenantPolicy> tenants = List.of();
 
     private final World world;
     private int digestCount;
@@ -56,7 +60,12 @@ final class Operator {
     void applyPool(List<ModelPolicy> models) {
         submitChange(
                 "apply",
-                policy -> policy.toBuilder().clearModels().addAllModels(models).build());
+                policy -> policy.toBuilder()
+                        .clearModels()
+                        .addAllModels(models)
+                        .clearTenants()
+                        .addAllTenants(tenants)
+                        .build());
     }
 
     void applyRandomChange() {

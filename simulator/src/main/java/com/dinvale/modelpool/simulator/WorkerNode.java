@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** A worker: the production {@link WorkerCore} over modelled model processes. A result is the digest and the input. */
 final class WorkerNode extends Node {
     static final long MODEL_BYTES = 1 << 20;
+    /** An input with this prefix takes the percentage of the service time that follows it. */
+    static final String COST_PREFIX = "cost ";
+
     static final long SERVICE_NANOS = 30 * World.MILLISECOND;
 
     /** The CPU time of a process start, and of a fetch with its handshake and its checksum. */
@@ -305,8 +308,12 @@ final class WorkerNode extends Node {
                 } else if (fault == Fault.STALL) {
                     stalledUntilNanos = world.getNanos() + world.random.nextLong(2 * World.SECOND);
                 }
-                long serviceNanos =
-                        timing.serviceNanos() * (fault == Fault.SLOW || fault == Fault.STALL ? 3 : slowdownFactor);
+                long serviceNanos = timing.serviceNanos()
+                        * (fault == Fault.SLOW || fault == Fault.STALL ? 3 : slowdownFactor)
+                        * (input.startsWith(COST_PREFIX)
+                                ? Integer.parseInt(input.substring(COST_PREFIX.length()))
+                                : 100)
+                        / 100;
                 Consumer<ExecutionTime> onEnd = time -> {
                     executions.removeIf(TimedExecution::hasEnded);
                     if (!stopped) {

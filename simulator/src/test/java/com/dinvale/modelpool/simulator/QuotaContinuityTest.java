@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +46,27 @@ class QuotaContinuityTest {
             world.time.advanceBy(intervalMillis * MILLISECOND);
         }
         return admittedCount;
+    }
+
+    @Test
+    void unusedModelsHaveNoStateAndTheirWholeBurstAtAnyGateway() {
+        world.startGateways(3, 300_000);
+        world.time.advanceBy(2 * SECOND);
+        operator.applyPool(IntStream.range(0, 2000)
+                .mapToObj(index -> operator.createModel(index == 0 ? MODEL : "idle-" + index, 120, 60)
+                        .build())
+                .toList());
+        for (GatewayNode gateway : world.gateways) {
+            world.time.advanceBy(40 * SECOND);
+            assertThat(world.gateways)
+                    .allSatisfy(node ->
+                            assertThat(node.getQuotas().getActiveQuotaCount()).isZero());
+
+            sendRequests(List.of(gateway), 100, 0);
+            assertThat(admittedCount).as("admissions without a message").isEqualTo(20);
+            world.time.advanceBy(100 * MILLISECOND);
+            assertThat(admittedCount).isBetween(59, 61);
+        }
     }
 
     @Test

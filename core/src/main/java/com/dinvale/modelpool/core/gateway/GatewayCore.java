@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PeerMessage;
+import com.dinvale.modelpool.api.proto.TenantReport;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.WorkerClockListener;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
@@ -144,6 +145,9 @@ public final class GatewayCore<P> {
 
     public void onPeerMessage(PeerMessage message) {
         coordinator.onPeerMessage(message);
+        if (message.getTenantReportsCount() > 0 && coordinator.admitPeer(message)) {
+            router.getTenantShares().applyReports(message.getTenantReportsList());
+        }
         slowDetector.onPeerHealth(message.getGatewayId(), message.getHealth());
     }
 
@@ -205,6 +209,12 @@ public final class GatewayCore<P> {
         @Override
         public void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback) {
             coordinator.getQuotas().acquireToken(model.getName(), duplicate, callback);
+        }
+
+        @Override
+        public void sendTenantReports(List<TenantReport> reports) {
+            coordinator.sendToPeers(
+                    PeerMessage.newBuilder().addAllTenantReports(reports).build());
         }
 
         @Override

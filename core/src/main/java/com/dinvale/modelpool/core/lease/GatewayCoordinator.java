@@ -548,6 +548,11 @@ public final class GatewayCoordinator {
         host.sendToLeader(report.build());
     }
 
+    /** Sends every peer a heartbeat that also has the fields of {@code content}. */
+    public void sendToPeers(PeerMessage content) {
+        peers.values().forEach(peer -> sendToPeer(peer, content.toBuilder()));
+    }
+
     private void sendQuotaEntries(String gatewayId) {
         Peer peer = peers.get(gatewayId);
         if (peer != null) {

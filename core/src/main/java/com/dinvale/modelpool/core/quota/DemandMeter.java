@@ -29,6 +29,11 @@ final class DemandMeter {
         lastRequestNanos = nowNanos;
     }
 
+    /** Whether the last request is older than any peak that is remembered. */
+    boolean isIdle(long nowNanos) {
+        return nowNanos - lastRequestNanos > 2 * THRESHOLDS.demandWindowNanos();
+    }
+
     /** Whether the time since the last request is too long for the rate that the level implies. */
     boolean hasBurstEnded(long nowNanos) {
         return (nowNanos - lastRequestNanos) * decayPerNano * getLevel(nowNanos) > THRESHOLDS.maxGapIntervals();

@@ -26,8 +26,12 @@ final class GroupCeiling {
         bucket.addTokens(bucket.getDeficit(nowNanos), nowNanos);
     }
 
-    boolean isExhausted(long nowNanos) {
-        return !peers.sessions.isEmpty() && bucket.getEmptyNanos(nowNanos) > 0;
+    boolean isExhausted(double reserveFraction, long nowNanos) {
+        return !peers.sessions.isEmpty() && !bucket.hasSpareToken(reserveFraction, nowNanos);
+    }
+
+    boolean isFull(long nowNanos) {
+        return bucket.isFull(nowNanos);
     }
 
     void recordOwnAdmission(long nowNanos) {

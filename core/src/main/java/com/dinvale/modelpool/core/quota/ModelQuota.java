@@ -22,6 +22,7 @@ final class ModelQuota {
     private double peakBeforePause;
     private long backlogUntilNanos;
     private int overdraftCount;
+    private int deferredDebtCount;
     private long overdraftRenewalNanos = Long.MIN_VALUE;
 
     ModelQuota(PeerGroup peers, ModelShare share, Consumer<QuotaProtocol> roleListener, long nowNanos) {
@@ -63,6 +64,22 @@ final class ModelQuota {
         }
     }
 
+    ModelPolicy getPolicy() {
+        return share.getPolicy();
+    }
+
+    /** Whether a new object with a full bucket would decide the same. */
+    boolean isIdle(long nowNanos) {
+        return protocol.isIdle()
+                && deferredDebtCount == 0
+                && nowNanos >= overdraftRenewalNanos
+                && share.localDemand.isIdle(nowNanos)
+                && share.bucket.isFull(nowNanos)
+                && ceiling.isFull(nowNanos)
+                && duplicates.isFull(nowNanos)
+                && groupCeiling.isFull(nowNanos);
+    }
+
     void discardSurplus() {
         share.resetSurplus();
     }
@@ -80,6 +97,12 @@ final class ModelQuota {
             admitCritical(callback, nowNanos);
         } else if (exceedsBacklogLimit(nowNanos)) {
             share.denyToken(callback, Long.MAX_VALUE);
+        } else if (protocol.isReserveReached(callback.getReserveFraction(), nowNanos)) {
+            if (protocol.takeSpareToken(callback.getReserveFraction(), nowNanos)) {
+                callback.onTokenGranted();
+            } else {
+                share.denyToken(callback, Long.MAX_VALUE);
+            }
         } else if (protocol.takeToken(nowNanos)) {
             callback.onTokenGranted();
         } else if (protocol.isQuotaExhausted(nowNanos) || !protocol.awaitToken(callback, nowNanos)) {
@@ -89,10 +112,20 @@ final class ModelQuota {
 
     /** A critical request never waits: without a token it is admitted, and charged afterwards. */
     private void admitCritical(TokenCallback callback, long nowNanos) {
-        if (ceiling.getEmptyNanos(nowNanos) > 0) {
+        double reserveFraction = callback.getReserveFraction();
+        if (!ceiling.hasSpareToken(reserveFraction, nowNanos)) {
             callback.onTokenDenied(ceiling.getEmptyNanos(nowNanos));
             return;
         }
+        if (reserveFraction > 0 && peers.isDegraded(nowNanos) && groupCeiling.isExhausted(reserveFraction, nowNanos)) {
+            share.denyToken(callback, Long.MAX_VALUE);
+            return;
+        }
+        if (!peers.isDegraded(nowNanos) && protocol.isReserveReached(reserveFraction, nowNanos)) {
+            admitBeyondReserve(callback, nowNanos);
+            return;
+        }
+        repayDeferredDebt(reserveFraction, nowNanos);
         boolean covered = protocol.takeToken(nowNanos);
         if (!covered && !peers.isDegraded(nowNanos)) {
             if (protocol.isQuotaExhausted(nowNanos) && !takeOverdraft(nowNanos)) {
@@ -101,7 +134,7 @@ final class ModelQuota {
                 return;
             }
             covered = protocol.incurDebt(nowNanos);
-        } else if (!covered && groupCeiling.isExhausted(nowNanos)) {
+        } else if (!covered && groupCeiling.isExhausted(0, nowNanos)) {
             share.denyToken(callback, Long.MAX_VALUE);
             return;
         }
@@ -114,6 +147,28 @@ final class ModelQuota {
             callback.onTokenGranted();
         } else {
             callback.onQuotaOverdrawn();
+        }
+    }
+
+    /** As {@link #takeOverdraft}, but charging the debt at once would spend the reserve, so it waits for spare tokens. */
+    private void admitBeyondReserve(TokenCallback callback, long nowNanos) {
+        if (!protocol.takeSpareToken(callback.getReserveFraction(), nowNanos)) {
+            if (peers.ownShare >= 1 || deferredDebtCount + 1 > share.getOwnCapacity()) {
+                share.denyToken(callback, Long.MAX_VALUE);
+                return;
+            }
+            deferredDebtCount++;
+        }
+        ceiling.takeTokens(1, nowNanos);
+        callback.onTokenGranted();
+    }
+
+    private void repayDeferredDebt(double reserveFraction, long nowNanos) {
+        if (deferredDebtCount > 0
+                && !share.isShort(nowNanos)
+                && share.bucket.getSpareTokens(reserveFraction, nowNanos) >= 2
+                && protocol.takeToken(nowNanos)) {
+            deferredDebtCount--;
         }
     }
 

@@ -70,7 +70,11 @@ final class ModelShare {
     }
 
     boolean hasSameQuota(ModelPolicy other) {
-        return policy.getQuotaRate() == other.getQuotaRate() && policy.getQuotaBurst() == other.getQuotaBurst();
+        return haveSameQuota(policy, other);
+    }
+
+    static boolean haveSameQuota(ModelPolicy first, ModelPolicy second) {
+        return first.getQuotaRate() == second.getQuotaRate() && first.getQuotaBurst() == second.getQuotaBurst();
     }
 
     /** A new quota inherits no surplus, and as debt at most one second of its rate, or its burst if that is more. */

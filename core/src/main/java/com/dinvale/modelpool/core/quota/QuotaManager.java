@@ -2,12 +2,10 @@ package com.dinvale.modelpool.core.quota;
 
 import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
 
-import com.dinvale.modelpool.api.ModelChanges;
 import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.*;
-import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.QuotaBatch;
 import com.dinvale.modelpool.api.proto.QuotaEntry;
 import java.util.*;
@@ -16,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -37,7 +34,7 @@ public final class QuotaManager {
     private final LongSupplier leaseExpiryNanos;
     private final PauseAwareClock pauseAwareClock;
     private final ShareTable shares = new ShareTable();
-    private final Map<String, ModelQuota> models = new LinkedHashMap<>();
+    private final QuotaTable quotas;
     private final Map<String, PeerSession> sessions = new LinkedHashMap<>();
     private final List<PeerSession> restartedSessions = new ArrayList<>();
     private final PeerGroup peers;
@@ -45,23 +42,15 @@ public final class QuotaManager {
     /** The models that may have a loan, so that idle ones cost nothing. */
     private final Set<QuotaProtocol> activeProtocols = new LinkedHashSet<>();
 
-    /**
-     * Models that have left the policy, and stay in {@link #models} until their loans have ended. A peer may skip the
-     * revisions without a model, so one that is added again must continue with the same loans.
-     */
-    private final Set<String> removedNames = new LinkedHashSet<>();
-
     /** Until this time, loans and tokens from an earlier incarnation may be in use. */
     private final long shareStartNanos;
 
-    private PolicySnapshot policy = PolicySnapshot.NONE;
     private long fencedRevision;
     private boolean active;
     private boolean draining;
     private boolean reachesAll;
     private long nextExpiryNanos = Long.MAX_VALUE;
     private long pausedNanos;
-    private long backlogUntilNanos;
 
     /**
      * After a pause or a partition, contact with the peers returns one by one. Until all are back or this time has come,
@@ -80,6 +69,7 @@ public final class QuotaManager {
         this.leaseExpiryNanos = leaseExpiryNanos;
         pauseAwareClock = new PauseAwareClock(clock::getNanos, THRESHOLDS.tickNanos());
         peers = new PeerGroup(gatewayId, clock, this::expireShares, sender, sessions.values());
+        quotas = new QuotaTable(peers, activeProtocols::add);
         shareStartNanos = clock.getNanos() + THRESHOLDS.getReclaimNanos();
     }
 
@@ -91,8 +81,8 @@ public final class QuotaManager {
      */
     public void acquireToken(String modelName, boolean duplicate, TokenCallback callback) {
         long nowNanos = expireShares();
-        ModelQuota model = models.get(modelName);
-        if (model == null || removedNames.contains(modelName)) {
+        ModelQuota model = quotas.openQuota(modelName, nowNanos);
+        if (model == null || quotas.isRemoved(modelName)) {
             callback.onTokenDenied(THRESHOLDS.contactNanos());
         } else {
             model.acquireToken(duplicate, callback, nowNanos);
@@ -107,7 +97,7 @@ public final class QuotaManager {
     /** Whether this gateway has just resumed from a pause, so that a request may have waited in a socket since then. */
     public boolean isReadingBacklog(long nowNanos) {
         detectPause(nowNanos);
-        return nowNanos < backlogUntilNanos;
+        return quotas.isReadingBacklog(nowNanos);
     }
 
     /** Whether heartbeats with the hubs do not suffice, because this gateway aggregates, or a share is unreachable. */
@@ -127,6 +117,11 @@ public final class QuotaManager {
                 .count();
     }
 
+    /** Returns the number of quotas that have state, because they are in use. */
+    public int getActiveQuotaCount() {
+        return quotas.getSize();
+    }
+
     public long getSentEntryCount() {
         return peers.sentEntryCount;
     }
@@ -139,7 +134,7 @@ public final class QuotaManager {
     /** Returns null for an unknown model. */
     @Nullable
     QuotaRole findRole(String modelName) {
-        ModelQuota model = models.get(modelName);
+        ModelQuota model = quotas.openQuota(modelName, expireShares());
         return model == null ? null : model.protocol.getRole();
     }
 
@@ -147,51 +142,18 @@ public final class QuotaManager {
         draining = true;
         long nowNanos = expireShares();
         maintainLoans(nowNanos);
-        models.forEach((name, model) -> model.handOverTokens(peers.selectArbiter(name, nowNanos), nowNanos));
+        quotas.forEachQuota((name, model) -> model.handOverTokens(peers.selectArbiter(name, nowNanos), nowNanos));
     }
 
     /** {@code fillNewModels} says that no earlier incarnation knew the new models, so their buckets may start full. */
     public void onPolicy(PolicySnapshot snapshot, boolean fillNewModels) {
         long nowNanos = expireShares();
-        boolean revisionSkipped = snapshot.getRevision() != policy.getRevision() + 1;
-        ModelChanges changes = snapshot.compareModels(policy);
-        policy = snapshot;
-        peers.policyRevision = policy.getRevision();
-        peers.hubs.applyPolicy(policy.getSettings());
-        if (shares.updateTargets(policy.getSettings(), fencedRevision, nowNanos)) {
+        peers.policyRevision = snapshot.getRevision();
+        peers.hubs.applyPolicy(snapshot.getSettings());
+        if (shares.updateTargets(snapshot.getSettings(), fencedRevision, nowNanos)) {
             applyShares(nowNanos);
         }
-        changes.changed().forEach(model -> removedNames.remove(model.getName()));
-        removedNames.addAll(changes.listRemovedNames());
-        for (String name : removedNames) {
-            Objects.requireNonNull(models.get(name)).protocol.denyWaiters();
-        }
-        // Under another quota, or as those of a new model, the peers' buckets may have filled faster.
-        for (String name : revisionSkipped ? models.keySet() : removedNames) {
-            Objects.requireNonNull(models.get(name)).discardSurplus();
-        }
-        dropRemovedModels();
-        for (ModelPolicy modelPolicy : changes.changed()) {
-            ModelQuota model = models.get(modelPolicy.getName());
-            if (model == null) {
-                ModelShare share = new ModelShare(peers, modelPolicy, nowNanos);
-                share.bucket.addTokens(fillNewModels ? share.getBurst() : 0, nowNanos);
-                models.put(modelPolicy.getName(), new ModelQuota(peers, share, activeProtocols::add, nowNanos));
-            } else {
-                model.setPolicy(modelPolicy, nowNanos);
-            }
-        }
-    }
-
-    private void dropRemovedModels() {
-        for (String name : List.copyOf(removedNames)) {
-            QuotaProtocol protocol = Objects.requireNonNull(models.get(name)).protocol;
-            if (protocol.getRole() == QuotaRole.LOCAL) {
-                protocol.close();
-                models.remove(name);
-                removedNames.remove(name);
-            }
-        }
+        quotas.applyPolicy(snapshot, fillNewModels, nowNanos);
     }
 
     /** Every gateway has applied {@code revision}, or has lost its lease. */
@@ -201,7 +163,7 @@ public final class QuotaManager {
 
     public void onFencedRevision(long revision) {
         fencedRevision = revision;
-        if (shares.updateTargets(policy.getSettings(), fencedRevision, clock.getNanos())) {
+        if (shares.updateTargets(quotas.getPolicy().getSettings(), fencedRevision, clock.getNanos())) {
             applyShares(clock.getNanos());
         }
     }
@@ -257,13 +219,14 @@ public final class QuotaManager {
                         .toList();
         updatePermissions(nowNanos);
         maintainLoans(nowNanos);
+        quotas.dropIdleQuotas(nowNanos);
     }
 
     private void maintainLoans(long nowNanos) {
         List.copyOf(activeProtocols).forEach(protocol -> protocol.maintainLoans(nowNanos));
         activeProtocols.removeIf(protocol -> protocol.getRole() == QuotaRole.LOCAL);
         peers.aggregating = activeProtocols.stream().anyMatch(protocol -> protocol.getRole() != QuotaRole.LENDER);
-        dropRemovedModels();
+        quotas.dropRemovedQuotas();
     }
 
     public void onPeerRestarted(String peerId) {
@@ -300,7 +263,7 @@ public final class QuotaManager {
             activeProtocols.forEach(protocol -> protocol.onPeerWoken(session, nowNanos));
         }
         for (QuotaEntry entry : batch.getEntriesList()) {
-            ModelQuota model = models.get(entry.getModel());
+            ModelQuota model = quotas.openQuota(entry.getModel(), nowNanos);
             if (model != null && entry.hasAdmittedCount()) {
                 model.groupCeiling.chargeAdmissions(entry.getAdmittedCount(), nowNanos);
             } else if (model != null) {
@@ -336,8 +299,7 @@ public final class QuotaManager {
         peers.markDegraded(nowNanos);
         long gapNanos = pauseNanos + 2 * THRESHOLDS.tickNanos();
         if (gapNanos > THRESHOLDS.recoveryNanos()) {
-            backlogUntilNanos = nowNanos + THRESHOLDS.recoveryNanos();
-            models.values().forEach(model -> model.limitBacklog(nowNanos - gapNanos, nowNanos, backlogUntilNanos));
+            quotas.limitBacklog(nowNanos - gapNanos, nowNanos, nowNanos + THRESHOLDS.recoveryNanos());
         }
     }
 
@@ -390,7 +352,7 @@ public final class QuotaManager {
         for (PeerSession session : sessions.values()) {
             session.share = active && nowNanos < session.loanExpiryNanos ? shares.getShare(session.gatewayId) : 0;
         }
-        models.values().forEach(model -> model.protocol.updateShare(nowNanos));
+        quotas.updateShares(nowNanos);
     }
 
     private void updatePermissions(long nowNanos) {

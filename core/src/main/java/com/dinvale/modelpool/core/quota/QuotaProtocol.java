@@ -56,6 +56,10 @@ final class QuotaProtocol {
         return role;
     }
 
+    boolean isIdle() {
+        return role == QuotaRole.LOCAL && !pending.needsTokens();
+    }
+
     private void setRole(QuotaRole next) {
         role = role.transitionTo(next);
         roleListener.accept(this);
@@ -66,7 +70,7 @@ final class QuotaProtocol {
         pending.denyWaiters(Long.MAX_VALUE);
     }
 
-    /** The model has left the policy, and its loans have ended. */
+    /** The state is dropped, and its loans have ended. */
     void close() {
         closed = true;
     }
@@ -88,6 +92,36 @@ final class QuotaProtocol {
         } else if (taken && role == QuotaRole.LOCAL && share.isShort(nowNanos)) {
             startCandidacy(nowNanos);
         }
+        return taken;
+    }
+
+    /** Whether only the reserve is left, in the own bucket and, as far as is known, in those of the other gateways. */
+    boolean isReserveReached(double reserveFraction, long nowNanos) {
+        if (reserveFraction == 0) {
+            return false;
+        }
+        share.useSurplus(nowNanos);
+        if (share.bucket.hasSpareToken(reserveFraction, nowNanos)) {
+            return false;
+        }
+        return loan != null
+                ? isAggregatorLost(nowNanos) || loan.borrower.isReserveReached(reserveFraction, nowNanos)
+                : isQuotaExhausted(nowNanos);
+    }
+
+    /** For a request that {@link #isReserveReached} stops: takes a token that the aggregator has spared, and asks for more. */
+    boolean takeSpareToken(double reserveFraction, long nowNanos) {
+        if (aggregate != null) {
+            aggregate.collectShares(true, nowNanos);
+        }
+        if (loan == null) {
+            return false;
+        }
+        boolean taken = loan.borrower.takeSpareToken(reserveFraction, nowNanos);
+        if (taken) {
+            share.localDemand.recordRequests(1, nowNanos);
+        }
+        scheduleTimer(nowNanos);
         return taken;
     }
 

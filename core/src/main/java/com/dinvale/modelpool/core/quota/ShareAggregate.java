@@ -141,13 +141,24 @@ final class ShareAggregate {
         }
         int requestedCount = request.getWaitingCount() + request.getPrefetchCount();
         int grantedCount = bucket.takeTokens(requestedCount, nowNanos);
+        boolean refused = grantedCount < requestedCount;
+        int spareCount = Math.clamp(
+                (long) bucket.getSpareTokens(request.getReserveFraction(), nowNanos),
+                0,
+                Math.max(0, request.getSpareCount()));
+        grantedCount += bucket.takeTokens(spareCount, nowNanos);
+        double fillFraction = bucket.getFillFraction(nowNanos);
+        if (spareCount < request.getSpareCount()) {
+            collectShares(true, nowNanos);
+            fillFraction = Math.min(fillFraction, request.getReserveFraction());
+        }
         setEscrow(account, heldCount + grantedCount, nowNanos);
         account.escrowExpiryNanos = nowNanos + THRESHOLDS.getEscrowNanos();
         lastNeededNanos = nowNanos;
         recordDemand(Math.max(0, grantedCount - request.getRefundCount()) + request.getDebtCount(), nowNanos);
 
         long emptyNanos = hasAllShares(nowNanos) ? bucket.getEmptyNanos(nowNanos) : 0;
-        if (emptyNanos > 0 && (grantedCount < requestedCount || bucket.getTokens(nowNanos) < 0)) {
+        if (emptyNanos > 0 && (refused || bucket.getTokens(nowNanos) < 0)) {
             // The tokens that accrue meanwhile stay in the bucket, so this saves messages and loses none.
             long backoffNanos = (long) (THRESHOLDS.backoffFraction() * share.getRefillNanos());
             emptyNanos = Math.max(emptyNanos, backoffNanos);
@@ -160,6 +171,7 @@ final class ShareAggregate {
                 request,
                 TokenReply.newBuilder()
                         .setGrantedCount(grantedCount)
+                        .setDeficitFraction(hasAllShares(nowNanos) ? 1 - fillFraction : 0)
                         .setExpiredCount(request.getHeldCount() - heldCount)
                         .setEmptyNanos(Math.max(Math.min(emptyNanos, THRESHOLDS.tickNanos()), repaymentNanos))
                         .setOverloaded(nowNanos < overloadedUntilNanos));

@@ -9,6 +9,9 @@ import com.dinvale.modelpool.api.proto.TokenRequest;
 
 /** A lender's token requests to one aggregator, of which one is in flight at a time, and the tokens that it holds. */
 final class TokenBorrower {
+    /** A reserve varies a little from one request to the next, and so does a bucket that is held at it. */
+    private static final double RESERVE_TOLERANCE = 0.9;
+
     private final PeerGroup peers;
     private final ModelShare share;
     private final PeerSession aggregator;
@@ -26,6 +29,18 @@ final class TokenBorrower {
     /** Requests since {@link #requestNanos} that would have used a prefetched token. */
     private int prefetchDemandCount;
 
+    /** The same for the requests that must leave a reserve, and the smallest of their reserves. */
+    private int spareDemandCount;
+
+    private double demandedReserve;
+
+    /** The reserve that the last request for spare tokens has left at the aggregator. */
+    private double grantedReserve;
+
+    /** Of the aggregator's bucket, at its last reply. */
+    private double fillFraction = 1;
+
+    private long fillExpiryNanos;
     private long emptyUntilNanos;
     private long overloadedUntilNanos;
 
@@ -50,6 +65,28 @@ final class TokenBorrower {
 
     void countPrefetchDemand() {
         prefetchDemandCount++;
+    }
+
+    /** Whether the aggregator has just had little more than the reserve. */
+    boolean isReserveReached(double reserveFraction, long nowNanos) {
+        return hasCurrentFill(nowNanos) && reserveFraction > fillFraction * RESERVE_TOLERANCE;
+    }
+
+    /** An aggregator that does not answer has no more tokens than at its last reply. */
+    private boolean hasCurrentFill(long nowNanos) {
+        return nowNanos < fillExpiryNanos || requestId != 0;
+    }
+
+    /** Counts the demand, and spends a granted token unless that was meant for a request with a smaller reserve. */
+    boolean takeSpareToken(double reserveFraction, long nowNanos) {
+        demandedReserve = spareDemandCount++ == 0 ? reserveFraction : Math.min(demandedReserve, reserveFraction);
+        return reserveFraction * RESERVE_TOLERANCE <= grantedReserve && takeToken(nowNanos);
+    }
+
+    /** Spare tokens accrue in the aggregator's bucket meanwhile, and leave it room. */
+    private long getSpareIntervalNanos() {
+        return Math.max(getIntervalNanos(), Math.min(THRESHOLDS.tickNanos(), (long)
+                (THRESHOLDS.backoffFraction() * share.getRefillNanos())));
     }
 
     /** Whether the aggregator has said that it has no token. */
@@ -83,11 +120,14 @@ final class TokenBorrower {
 
     /** Returns when {@link #sendRequest} is next due, or {@link Long#MAX_VALUE} if there is nothing to send. */
     long getRequestDueNanos(boolean needsTokens) {
-        if (!needsTokens && !unsettled && prefetchDemandCount == 0) {
+        if (!needsTokens && !unsettled && prefetchDemandCount + spareDemandCount == 0) {
             return Long.MAX_VALUE;
         }
         if (requestId != 0) {
             return requestNanos + THRESHOLDS.tokenNanos() + 2 * aggregator.roundTripNanos;
+        }
+        if (!needsTokens && prefetchDemandCount == 0 && spareDemandCount > 0) {
+            return requestNanos + getSpareIntervalNanos();
         }
         return Math.max(requestNanos + getIntervalNanos(), needsTokens || unsettled ? 0 : emptyUntilNanos);
     }
@@ -95,12 +135,13 @@ final class TokenBorrower {
     /** Without demand, only reports the granted tokens as spent or returns them, which needs no reply. */
     void sendRequest(int waitingCount, int debtCount, long nowNanos) {
         TokenRequest.Builder request = TokenRequest.newBuilder();
-        if (prefetchDemandCount == 0 || nowNanos >= tokenExpiryNanos) {
+        fillFraction = hasCurrentFill(nowNanos) ? fillFraction : 1;
+        if (prefetchDemandCount + spareDemandCount == 0 || nowNanos >= tokenExpiryNanos) {
             request.setRefundCount(tokenCount);
             tokenCount = 0;
         }
         unsettled = tokenCount > 0;
-        requestId = waitingCount + debtCount + prefetchDemandCount > 0 ? peers.createId() : 0;
+        requestId = waitingCount + debtCount + prefetchDemandCount + spareDemandCount > 0 ? peers.createId() : 0;
         requestNanos = requestId == 0 ? requestNanos : nowNanos;
         // Prefetched tokens must last from this request until the reply to the next.
         request.setRequestId(requestId)
@@ -108,7 +149,13 @@ final class TokenBorrower {
                 .setDebtCount(debtCount)
                 .setHeldCount(tokenCount)
                 .setPrefetchCount(Math.max(0, 2 * prefetchDemandCount - tokenCount));
+        if (spareDemandCount > 0) {
+            request.setSpareCount(Math.max(0, 2 * spareDemandCount - tokenCount))
+                    .setReserveFraction(demandedReserve);
+            grantedReserve = demandedReserve;
+        }
         prefetchDemandCount = 0;
+        spareDemandCount = 0;
         share.sendEntry(aggregator, QuotaEntry.newBuilder().setTokenRequest(request));
     }
 
@@ -124,6 +171,8 @@ final class TokenBorrower {
         emptyUntilNanos = requestNanos + Math.min(reply.getEmptyNanos(), THRESHOLDS.tickNanos());
         debtUntilNanos = requestNanos + reply.getEmptyNanos();
         debtPolicy = share.getPolicy();
+        fillFraction = 1 - reply.getDeficitFraction();
+        fillExpiryNanos = nowNanos + 2 * (getSpareIntervalNanos() + aggregator.roundTripNanos);
         overloadedUntilNanos = reply.getOverloaded() ? Math.max(nowNanos, emptyUntilNanos) + 2 * getCycleNanos() : 0;
         return true;
     }

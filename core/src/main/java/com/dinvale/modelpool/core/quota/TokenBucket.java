@@ -35,8 +35,27 @@ final class TokenBucket {
         return Math.min(capacity, tokens + Math.max(0, timeNanos - updatedNanos) * ratePerNano);
     }
 
+    /** Does not update the bucket. */
+    boolean isFull(long nowNanos) {
+        return peekTokens(nowNanos) >= capacity - EPSILON;
+    }
+
     double getDeficit(long nowNanos) {
         return capacity - getTokens(nowNanos);
+    }
+
+    /** Returns the tokens beyond a reserve, which is {@code reserveFraction} of what a full bucket has after one is taken. */
+    double getSpareTokens(double reserveFraction, long nowNanos) {
+        return getTokens(nowNanos) + EPSILON - reserveFraction * Math.max(0, capacity - 1);
+    }
+
+    boolean hasSpareToken(double reserveFraction, long nowNanos) {
+        return getSpareTokens(reserveFraction, nowNanos) >= 1;
+    }
+
+    /** Returns the largest reserve with which {@link #hasSpareToken} holds, or 0. */
+    double getFillFraction(long nowNanos) {
+        return Math.clamp((getTokens(nowNanos) + EPSILON - 1) / Math.max(EPSILON, capacity - 1), 0, 1);
     }
 
     /** Takes up to {@code count} whole tokens, and returns how many it took. */

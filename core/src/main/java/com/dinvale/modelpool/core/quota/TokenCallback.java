@@ -2,6 +2,11 @@ package com.dinvale.modelpool.core.quota;
 
 /** The result of {@link QuotaManager#acquireToken}. */
 public interface TokenCallback {
+    /** Returns the part of the quota's burst that the request must leave to requests that go before it. */
+    default double getReserveFraction() {
+        return 0;
+    }
+
     void onTokenGranted();
 
     /**

@@ -21,6 +21,7 @@ import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.selection.SlotReport;
 import com.dinvale.modelpool.core.routing.selection.Target;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
+import com.dinvale.modelpool.core.tenant.RequestRank;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +134,7 @@ final class Attempt<P> {
                 .setTenant(caller.tenant())
                 .setBulk(caller.bulk())
                 .setEnvironment(model.getEnvironment(replica.digest))
+                .setRank(call.criteria.rank.value)
                 .setSentNanos(sentNanos)
                 .setWaitingCount(call.queue.countCalls())
                 .setMaxWaitNanos(Math.min(target.maxWaitNanos(), lastStartNanos - sentNanos));
@@ -439,15 +441,18 @@ final class Attempt<P> {
                 // The worker's queue is full.
                 call.queue.admission.recordFullQueue(
                         refused.getFreeInNanos(), refused.getForeignWaitingCount(), nowNanos);
-                replica.backOffUntil(nowNanos
-                        + Math.max(THRESHOLDS.pollNanos(), model.getExecutionNanos() / replica.getSlotCount()));
+                replica.backOffUntil(
+                        call.criteria.rank.value,
+                        nowNanos
+                                + Math.max(THRESHOLDS.pollNanos(), model.getExecutionNanos() / replica.getSlotCount()));
             }
         } else if (refused.getCause() == Refused.Cause.NOT_READY || refused.getCause() == Refused.Cause.NOT_APPROVED) {
             // A new replica table or a relayed policy is on its way.
-            replica.backOffUntil(nowNanos + THRESHOLDS.reportIntervalNanos());
+            replica.backOffUntil(RequestRank.MIN_VALUE, nowNanos + THRESHOLDS.reportIntervalNanos());
         } else if (refused.getCause() == Refused.Cause.EXPIRED) {
             recordTimeout();
         }
+        call.recordSlotTime((long) ((double) refused.getRunNanos() / model.getMeanBatchSize()));
         if (refused.getRunNanos() == 0) {
             permit.refundReserve();
         }
@@ -485,6 +490,7 @@ final class Attempt<P> {
         int batchSize = Math.max(1, completed.getBatchSize());
         setUnconfirmed(unconfirmed && completed.getCrashed() && batchSize == 1);
         long costNanos = (completed.getServiceNanos() - completed.getCpuWaitNanos()) / batchSize;
+        call.recordSlotTime(costNanos);
         boolean sampled = representsBatch(batchSize);
         model.cpuWait.addSample((double) completed.getCpuWaitNanos());
         long transitNanos = Math.max(

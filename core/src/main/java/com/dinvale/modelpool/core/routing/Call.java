@@ -10,11 +10,13 @@ import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
+import com.dinvale.modelpool.core.routing.admission.Refusals;
 import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.selection.ReplicaCriteria;
 import com.dinvale.modelpool.core.routing.selection.Target;
@@ -66,6 +68,9 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     /** Whether further attempts run alone, because a batch with this call has crashed or overrun. */
     boolean unbatched;
 
+    /** Orders the waiting calls of one rank. */
+    long queueSequence;
+
     private int modelFailureCount;
     private int crashCount;
 
@@ -86,7 +91,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         this.caller = caller;
         model = route.model;
         scheduler = model.gateway.scheduler;
-        criteria = route.replicas.createCriteria(digest, route.claim);
+        criteria = route.replicas.createCriteria(digest, route.claim, route.rankRequest(caller.getCaller()));
         origin = caller.getOrigin();
         if (findLoweredPriority() != null) {
             criteria.requireSharedSlot();
@@ -114,11 +119,55 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
 
     /** Returns false if the call has ended already. */
     boolean acquireToken() {
-        route.host.acquireToken(model.getPolicy(), caller.isDuplicate(), this);
+        acquireTenantToken(caller.getCaller().tenant());
         if (state == State.AWAITING_TOKEN) {
             startDeadlineTimer();
         }
         return state != State.FINISHED;
+    }
+
+    /** Takes a token of each quota that applies: the tenant's, that of its key's tenant, and the model's. */
+    private void acquireTenantToken(String tenant) {
+        ModelPolicy quota = route.tenants.findQuota(tenant);
+        if (quota == null) {
+            acquireNextToken(tenant);
+        } else {
+            route.host.acquireToken(quota, caller.isDuplicate(), new TenantToken(this, tenant, quota));
+        }
+    }
+
+    private void acquireNextToken(String previousTenant) {
+        if (state != State.AWAITING_TOKEN) {
+            return;
+        }
+        if (previousTenant.equals(caller.getCaller().keyTenant())) {
+            route.host.acquireToken(model.getPolicy(), caller.isDuplicate(), this);
+        } else {
+            acquireTenantToken(caller.getCaller().keyTenant());
+        }
+    }
+
+    private record TenantToken(Call<?> call, String tenant, ModelPolicy quota) implements TokenCallback {
+        @Override
+        public void onTokenGranted() {
+            call.acquireNextToken(tenant);
+        }
+
+        @Override
+        public void onQuotaOverdrawn() {
+            onTokenGranted();
+        }
+
+        @Override
+        public void onTokenDenied(long retryAfterNanos) {
+            call.criteria.rank.withdrawOffer();
+            call.failCall(call.route.refusals.createTenantRefusal(tenant, quota.getQuotaRate(), retryAfterNanos));
+        }
+    }
+
+    @Override
+    public double getReserveFraction() {
+        return criteria.rank.reserveFraction;
     }
 
     @Override
@@ -127,10 +176,10 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             return;
         }
         long nowNanos = scheduler.getNanos();
-        Target target = queue.isBackedUp() ? null : queue.selectTarget(criteria, nowNanos);
+        Target target = queue.isBackedUp(criteria.rank) ? null : queue.selectTarget(criteria, nowNanos);
         Failure refusal = queue.admission.checkCapacity(criteria, target, getRemainingNanos(nowNanos), nowNanos);
         if (refusal != null) {
-            failCall(
+            refuseCall(
                     timeoutNanos
                                     < Math.min(
                                             model.getExecutionNanos(),
@@ -140,10 +189,11 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
                             : refusal);
             return;
         }
+        criteria.rank.recordAdmission();
         state = State.ADMITTED;
         route.onCallAdmitted();
         startDeadlineTimer();
-        admissionTarget = route.replicas.isShallow(target) ? target : null;
+        admissionTarget = route.replicas.acceptsDispatch(target, criteria.rank) ? target : null;
         caller.onAdmitted(this);
         admissionTarget = null;
     }
@@ -157,8 +207,18 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     @Override
     public void onTokenDenied(long retryAfterNanos) {
         if (state == State.AWAITING_TOKEN) {
-            failCall(route.refusals.createQuotaRefusal(retryAfterNanos));
+            criteria.rank.recordContention(true);
+            refuseCall(route.refusals.createQuotaRefusal(retryAfterNanos));
         }
+    }
+
+    private void refuseCall(Failure refusal) {
+        failCall(Refusals.nameTenant(refusal, caller.getCaller(), criteria.rank));
+    }
+
+    /** An attempt has ended, after {@code runNanos} on each of its slots that it did not share with a batch. */
+    void recordSlotTime(long runNanos) {
+        criteria.rank.recordCost(runNanos * Math.max(1, model.getPolicy().getThreads()));
     }
 
     @Override
@@ -182,7 +242,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         }
         if (admissionTarget != null) {
             sendAttempt(admissionTarget, submittedNanos);
-        } else if (queue.isBackedUp()) {
+        } else if (queue.isBackedUp(criteria.rank)) {
             route.addWaitingCall(this);
         } else {
             dispatchCall();
@@ -493,7 +553,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     private void dispatchCall() {
         long nowNanos = scheduler.getNanos();
         Target target = queue.selectTarget(criteria, nowNanos);
-        if (target != null && route.replicas.isShallow(target)) {
+        if (target != null && route.replicas.acceptsDispatch(target, criteria.rank)) {
             sendAttempt(target, nowNanos);
         } else {
             route.addWaitingCall(this);

@@ -11,9 +11,11 @@ import com.dinvale.modelpool.core.routing.selection.ReplicaCriteria;
 import com.dinvale.modelpool.core.routing.selection.ReplicaSelector;
 import com.dinvale.modelpool.core.routing.selection.Target;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
-import java.util.LinkedHashSet;
+import com.dinvale.modelpool.core.tenant.RequestRank;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The admission and the waiting calls of a model's serving versions, or of one digest that requests name. */
@@ -25,8 +27,12 @@ final class CallQueue<P> {
     private final CpuClaim claim;
     private final ModelStatistics statistics;
     private final String digest;
-    private final Set<Call<P>> waitingCalls = new LinkedHashSet<>();
+    private final Set<Call<P>> waitingCalls =
+            new TreeSet<>(Comparator.<Call<P>>comparingInt(call -> call.criteria.rank.value)
+                    .thenComparingLong(call -> call.queueSequence));
+    private final int[] countsByRank = new int[RequestRank.COUNT];
     private final CoalescingTimer pollTimer;
+    private long lastSequence;
     private boolean lacksCapacity;
 
     /** {@code digest} is empty for the serving versions. */
@@ -38,7 +44,7 @@ final class CallQueue<P> {
         this.digest = digest;
         this.loads = loads;
         admission = new CapacityAdmission(
-                model, digest, waitingCalls::size, replicas, loads, route.occupancy, route.refusals, claim);
+                model, digest, this::countCallsUpTo, replicas, loads, route.occupancy, route.refusals, claim);
         pollTimer = new CoalescingTimer(model.gateway.scheduler, this::dispatchWaitingCalls);
     }
 
@@ -46,13 +52,25 @@ final class CallQueue<P> {
         return waitingCalls.size();
     }
 
+    private int countCallsUpTo(int rank) {
+        int count = 0;
+        for (int index = 0; index < RequestRank.COUNT && index + RequestRank.MIN_VALUE <= rank; index++) {
+            count += countsByRank[index];
+        }
+        return count;
+    }
+
+    private void countCall(Call<P> call, int change) {
+        countsByRank[call.criteria.rank.value - RequestRank.MIN_VALUE] += change;
+    }
+
     List<Call<P>> listCalls() {
         return List.copyOf(waitingCalls);
     }
 
-    /** Whether calls wait for a slot, so that a new one must go behind them. A hedge may wait for another worker alone. */
-    boolean isBackedUp() {
-        return lacksCapacity && !waitingCalls.isEmpty();
+    /** Whether calls wait for a slot, so that a new one of {@code rank} must go behind them. A hedge may wait for another worker alone. */
+    boolean isBackedUp(RequestRank rank) {
+        return lacksCapacity && countCallsUpTo(rank.value) > 0;
     }
 
     boolean containsCall(Call<P> call) {
@@ -60,12 +78,16 @@ final class CallQueue<P> {
     }
 
     void addCall(Call<P> call) {
-        waitingCalls.add(call);
+        if (!containsCall(call)) {
+            call.queueSequence = ++lastSequence;
+            waitingCalls.add(call);
+            countCall(call, 1);
+        }
     }
 
     void removeCall(Call<P> call) {
-        if (!waitingCalls.isEmpty()) {
-            waitingCalls.remove(call);
+        if (!waitingCalls.isEmpty() && waitingCalls.remove(call)) {
+            countCall(call, -1);
         }
     }
 
@@ -83,7 +105,7 @@ final class CallQueue<P> {
         return target;
     }
 
-    /** Dispatches waiting calls, oldest first, but only into shallow queues: more replicas may be about to load. */
+    /** Dispatches waiting calls, by rank and then oldest first, but only into shallow queues: more replicas may be about to load. */
     void dispatchWaitingCalls() {
         if (waitingCalls.isEmpty() || !replicas.hasReplica(digest)) {
             return;
@@ -101,12 +123,15 @@ final class CallQueue<P> {
             } else if (target == null) {
                 skippedCount++;
                 lacksCapacity |= call.criteria.acceptsEveryReplica();
-            } else if (target.waitNanos() + model.getExecutionNanos() > call.getRemainingNanos(nowNanos)
+            } else if (admission.estimateWorkerWaitNanos(target, call.criteria.rank) + model.getExecutionNanos()
+                            > call.getRemainingNanos(nowNanos)
                     && (target.queuePosition() > 0 || !admission.claimMeasurement(nowNanos))) {
                 // It would only take a slot from a call that can finish. Its deadline timer ends it.
                 iterator.remove();
-            } else if (replicas.isShallow(target)) {
+                countCall(call, -1);
+            } else if (replicas.acceptsDispatch(target, call.criteria.rank)) {
                 iterator.remove();
+                countCall(call, -1);
                 call.sendAttempt(target, nowNanos);
             } else {
                 lacksCapacity = true;

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.routing;
 
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.BlockedModel;
@@ -23,6 +24,8 @@ import com.dinvale.modelpool.core.routing.selection.ReplicaSelector;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import com.dinvale.modelpool.core.routing.state.VersionRoles;
+import com.dinvale.modelpool.core.tenant.RequestRank;
+import com.dinvale.modelpool.core.tenant.TenantShares;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,6 +46,7 @@ final class ModelRoute<P> {
     final ModelStatistics statistics;
     final ReplicaSelector replicas;
     final CpuClaim claim;
+    final TenantShares tenants;
 
     final Occupancy occupancy;
     final Refusals refusals;
@@ -75,11 +79,13 @@ final class ModelRoute<P> {
             LoadTracker loads,
             Occupancy occupancy,
             MachineLimiters machines,
+            TenantShares tenants,
             Function<InferenceCall<P>, @Nullable CallHandle<P>> callStarter) {}
 
     ModelRoute(Shared<P> shared, ModelPolicy policy) {
         Scheduler scheduler = shared.context.scheduler;
         host = shared.host;
+        tenants = shared.tenants;
         callStarter = shared.callStarter;
         demand = shared.demand;
 
@@ -260,6 +266,10 @@ final class ModelRoute<P> {
             announced = true;
             demand.announceColdModel(model.name);
         }
+    }
+
+    RequestRank rankRequest(Caller caller) {
+        return tenants.rankRequest(model.getPolicy(), model.getCostNanos(), caller);
     }
 
     void onCallAdmitted() {

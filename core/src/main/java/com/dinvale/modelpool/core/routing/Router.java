@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.routing;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
@@ -17,6 +18,7 @@ import com.dinvale.modelpool.core.routing.admission.Refusals;
 import com.dinvale.modelpool.core.routing.overload.MachineLimiters;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
+import com.dinvale.modelpool.core.tenant.TenantShares;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -53,6 +55,7 @@ public final class Router<P> {
                 new LoadTracker(scheduler, null),
                 new Occupancy(null),
                 new MachineLimiters(context),
+                new TenantShares(scheduler, host::sendTenantReports),
                 this::startCall);
         routes = new RouteTable<>(shared);
     }
@@ -77,9 +80,10 @@ public final class Router<P> {
     }
 
     /** Counts a request that a front end has refused by itself. */
-    public void recordRefusal(String modelName, Reason reason) {
+    public void recordRefusal(String modelName, Caller caller, Reason reason) {
         ModelRoute<P> route = routes.openRoute(modelName);
         if (route != null) {
+            route.rankRequest(caller).recordContention(reason == Reason.QUOTA_EXCEEDED);
             route.statistics.recordOffer();
             route.statistics.recordFailure(reason);
         }
@@ -122,6 +126,7 @@ public final class Router<P> {
     public void applyPolicy(PolicySnapshot policy) {
         PolicySnapshot previous = context.getPolicy();
         boolean gatewaysChanged = context.setPolicy(policy);
+        shared.tenants().applyPolicy(policy);
         Set<String> changedApprovalNames = new HashSet<>();
         List<ModelRoute<P>> removedRoutes = new ArrayList<>();
         List<ModelRoute<P>> changedRoutes = new ArrayList<>();
@@ -176,6 +181,10 @@ public final class Router<P> {
                 route.blockLoads(model.getCause());
             }
         }
+    }
+
+    public TenantShares getTenantShares() {
+        return shared.tenants();
     }
 
     /** Any thread may call this. */
@@ -255,5 +264,6 @@ public final class Router<P> {
     /** Stops the periodic timers. */
     public void close() {
         shared.demand().close();
+        shared.tenants().close();
     }
 }

@@ -2,8 +2,10 @@ package com.dinvale.modelpool.core.routing;
 
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.TenantReport;
 import com.dinvale.modelpool.core.WorkerClockListener;
 import com.dinvale.modelpool.core.quota.TokenCallback;
+import java.util.List;
 
 /** What a {@link Router} needs from the gateway around it. */
 public interface RouterHost<P> extends PayloadHost<P> {
@@ -41,6 +43,9 @@ public interface RouterHost<P> extends PayloadHost<P> {
 
     /** Takes one token of the model's quota and tells {@code callback} the outcome once: now or later. A {@code duplicate} gets only a spare token. */
     void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback);
+
+    /** Sends {@code reports} to every other gateway. */
+    default void sendTenantReports(List<TenantReport> reports) {}
 
     void reportDemand(DemandReport report);
 

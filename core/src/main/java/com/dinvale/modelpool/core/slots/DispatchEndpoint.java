@@ -476,7 +476,8 @@ public final class DispatchEndpoint<P> {
                                         .setPreemptedNanos(preemptedNanos)
                                         .setCpuNanos(getProgressNanos())
                                         .setBacklog(slots.getEstimator().countBacklog(replica))
-                                        .setFreeInNanos(slots.getEstimator().estimateWaitNanos(replica, true))),
+                                        .setFreeInNanos(slots.getEstimator()
+                                                .estimateWaitNanos(replica, true, Integer.MAX_VALUE))),
                         result);
             }
 

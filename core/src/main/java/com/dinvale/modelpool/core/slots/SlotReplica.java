@@ -193,6 +193,29 @@ public final class SlotReplica<P> {
         return isWaitingForSlot(true);
     }
 
+    /** Inserts {@code attempt} behind the queued attempts of its own rank and of lower ones. */
+    void enqueueAttempt(Attempt<P> attempt) {
+        int overtakenCount = queue.size() - countQueuedUpTo(attempt.dispatch.getRank());
+        for (int index = 0; index < overtakenCount; index++) {
+            queue.addFirst(queue.removeLast());
+        }
+        queue.add(attempt);
+        for (int index = 0; index < overtakenCount; index++) {
+            queue.add(queue.removeFirst());
+        }
+    }
+
+    /** Returns the number of queued attempts that one of {@code rank} would not overtake. */
+    int countQueuedUpTo(int rank) {
+        int count = queue.size();
+        if (count > 0 && queue.getLast().dispatch.getRank() > rank) {
+            for (Attempt<P> attempt : queue) {
+                count -= attempt.dispatch.getRank() > rank ? 1 : 0;
+            }
+        }
+        return count;
+    }
+
     /** Returns the number of queued and suspended attempts. */
     int countWaiting() {
         int waitingCount = queue.size();

@@ -298,10 +298,11 @@ public final class SlotScheduler<P> {
     }
 
     private void enqueueOrRefuse(SlotReplica<P> replica, Attempt<P> attempt) {
-        long waitNanos = Math.max(1, estimator.estimateWaitNanos(replica, attempt.acceptsSharedSlot()));
+        long waitNanos = Math.max(
+                1, estimator.estimateWaitNanos(replica, attempt.acceptsSharedSlot(), attempt.dispatch.getRank()));
         if ((attempt.dispatch.getMode() == DispatchMode.QUEUE || waitNanos <= attempt.dispatch.getMaxWaitNanos())
                 && hasQueueCapacity(replica, attempt, waitNanos)) {
-            replica.queue.add(attempt);
+            replica.enqueueAttempt(attempt);
             queueBytes += attempt.inputBytes;
             expiryTimer.scheduleBy(attempt.getExpiryNanos());
             attempt.onAccepted(waitNanos);
@@ -311,9 +312,9 @@ public final class SlotScheduler<P> {
     }
 
     private boolean hasQueueCapacity(SlotReplica<P> replica, Attempt<P> attempt, long waitNanos) {
-        int length = replica.queue.size();
+        int length = replica.countQueuedUpTo(attempt.dispatch.getRank());
         int concurrency = table.countConcurrentAttempts(replica);
-        // A replica's first attempt is exempt from the byte limit, so that one model cannot take another's queue.
+        // An attempt at the head is exempt from the byte limit, so that no model or tenant can take another's queue.
         return length == 0
                 || (queueBytes + attempt.inputBytes <= limits.maxQueueBytes()
                         && length < limits.maxQueuePerSlot() * concurrency

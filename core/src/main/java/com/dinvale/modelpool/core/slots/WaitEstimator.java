@@ -30,8 +30,8 @@ final class WaitEstimator<P> {
         freeInNanosBySlot = new long[table.getSlots().size()];
     }
 
-    /** Returns how long the replica's next attempt is expected to wait for its slots; 0 if they are available. */
-    long estimateWaitNanos(SlotReplica<P> replica, boolean includeShared) {
+    /** Returns how long the replica's next attempt of {@code rank} is expected to wait for its slots; 0 if they are available. */
+    long estimateWaitNanos(SlotReplica<P> replica, boolean includeShared, int rank) {
         long nowNanos = scheduler.getNanos();
         long precedingNanos = replica.estimateSuspendedNanos(nowNanos);
         for (int index = 0; index < replicas.size(); index++) {
@@ -60,14 +60,14 @@ final class WaitEstimator<P> {
                 usableCount < width ? Long.MAX_VALUE : freeInNanosBySlot[width - 1],
                 limits.maxQueueNanos() + replica.getServiceNanos());
         int batchSize = replica.executor.getMaxBatchSize();
-        if (replica.queue.size() < batchSize || firstNanos == 0) {
+        int queuedCount = replica.countQueuedUpTo(rank);
+        if (queuedCount < batchSize || firstNanos == 0) {
             return firstNanos;
         }
         // The head of the queue takes the first slots; the next batch gets the second set, or the first again.
         long secondNanos = usableCount < 2 * width ? Long.MAX_VALUE : freeInNanosBySlot[2 * width - 1];
         return Math.min(secondNanos, firstNanos + replica.getServiceNanos())
-                + replica.estimateSlotNanos(replica.queue.size() - batchSize)
-                        / Math.max(1, table.countUsableSlots(replica));
+                + replica.estimateSlotNanos(queuedCount - batchSize) / Math.max(1, table.countUsableSlots(replica));
     }
 
     /**

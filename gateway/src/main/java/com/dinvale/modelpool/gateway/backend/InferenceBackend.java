@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.gateway.backend;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -34,7 +35,7 @@ public interface InferenceBackend {
     PolicySnapshot getPolicy();
 
     /** Counts a request that the front end has refused in the backend's place. */
-    default void recordRefusal(String modelName, Reason reason) {}
+    default void recordRefusal(String modelName, Caller caller, Reason reason) {}
 
     /** Whether a replica is ready; an empty {@code digest} stands for any approved one. */
     boolean isModelReady(String modelName, String digest);

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.gateway.backend;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
@@ -104,8 +105,8 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
     }
 
     @Override
-    public void recordRefusal(String modelName, Reason reason) {
-        router.recordRefusal(modelName, reason);
+    public void recordRefusal(String modelName, Caller caller, Reason reason) {
+        router.recordRefusal(modelName, caller, reason);
     }
 
     @Override

@@ -176,7 +176,7 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
         ModelPolicy model = early ? policy.findModel(modelName) : null;
         if (model != null) {
             if (!account.uploadPermits.tryAcquire(model, getGatewayCount(), connection.getNanos())) {
-                refuseOrDefer(account.uploadPermits.findRecentRefusal(connection.getNanos()));
+                refuseOrDefer(account.uploadPermits.findRecentRefusal(caller, connection.getNanos()));
                 return;
             }
             permitModel = model;
@@ -188,7 +188,7 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
         if (recentRefusal == null) {
             origin.fromRoutingLoop.execute(() -> connection.runInOrder(() -> call.onDeferred(this)));
         } else {
-            state.backend.recordRefusal(modelName, recentRefusal.reason());
+            state.backend.recordRefusal(modelName, caller, recentRefusal.reason());
             runOnConnection(new Refusal(this, recentRefusal, null));
         }
     }
@@ -280,7 +280,7 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
         releasePermit(true);
         // A duplicate gets only spare tokens, so its refusal says nothing about first attempts.
         if (!isDuplicate() && failure.reason() == Reason.QUOTA_EXCEEDED) {
-            account.uploadPermits.recordQuotaRefusal(failure, connection.getNanos());
+            account.uploadPermits.recordQuotaRefusal(caller, failure, connection.getNanos());
         }
         runOnConnection(new Refusal(this, failure, admitted ? trace : null));
     }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import java.util.ArrayDeque;
@@ -25,6 +26,7 @@ final class UploadPermits {
 
     private int heldCount;
     private @Nullable Failure lastRefusal;
+    private Caller refusedCaller = Caller.ANONYMOUS;
     private long lastRefusalNanos;
 
     private static int getPermitCount(ModelPolicy model, int gatewayCount) {
@@ -55,15 +57,17 @@ final class UploadPermits {
         withheldUntilNanos.add(nowNanos + (long) (Math.min(seconds, MAX_WITHHOLDING_SECONDS) * 1e9));
     }
 
-    void recordQuotaRefusal(Failure refusal, long nowNanos) {
+    void recordQuotaRefusal(Caller caller, Failure refusal, long nowNanos) {
+        refusedCaller = caller;
         lastRefusal = refusal;
         lastRefusalNanos = nowNanos;
     }
 
-    /** Returns a quota refusal whose pushback has not passed, which also answers a call without a permit; else null. */
+    /** Returns a quota refusal of {@code caller} whose pushback has not passed, which also answers a call without a permit; else null. */
     @Nullable
-    Failure findRecentRefusal(long nowNanos) {
+    Failure findRecentRefusal(Caller caller, long nowNanos) {
         return lastRefusal != null
+                        && caller.equals(refusedCaller)
                         && nowNanos - lastRefusalNanos < TimeUnit.MILLISECONDS.toNanos(lastRefusal.retryAfterMillis())
                 ? lastRefusal
                 : null;

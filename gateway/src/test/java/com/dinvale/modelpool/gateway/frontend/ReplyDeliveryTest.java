@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.transport.http.Http2ServerConnection;
 import io.netty.handler.codec.http2.Http2FrameTypes;
@@ -126,7 +127,8 @@ class ReplyDeliveryTest {
                     .containsEntry("modelpool-reason", "QUOTA_EXCEEDED");
         }
         UploadPermits permits = fixture.state.getAccount(fixture.getPolicy().findModel("echo")).uploadPermits;
-        assertThat(fixture.loop.callAndWait(() -> Optional.ofNullable(permits.findRecentRefusal(System.nanoTime()))))
+        assertThat(fixture.loop.callAndWait(
+                        () -> Optional.ofNullable(permits.findRecentRefusal(Caller.ANONYMOUS, System.nanoTime()))))
                 .isEmpty();
     }
 

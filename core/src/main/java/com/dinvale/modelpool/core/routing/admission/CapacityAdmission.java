@@ -13,7 +13,8 @@ import com.dinvale.modelpool.core.routing.selection.ReplicaCriteria;
 import com.dinvale.modelpool.core.routing.selection.ReplicaSelector;
 import com.dinvale.modelpool.core.routing.selection.Target;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
-import java.util.function.IntSupplier;
+import com.dinvale.modelpool.core.tenant.RequestRank;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class CapacityAdmission {
     private final ModelContext model;
     private final String queueDigest;
-    private final IntSupplier waitingCount;
+    /** Counts the waiting calls up to a rank. */
+    private final IntUnaryOperator waitingCount;
+
     private final ReplicaSelector replicas;
     private final LoadTracker loads;
     private final Occupancy occupancy;
@@ -67,7 +70,7 @@ public final class CapacityAdmission {
     public CapacityAdmission(
             ModelContext model,
             String queueDigest,
-            IntSupplier waitingCount,
+            IntUnaryOperator waitingCount,
             ReplicaSelector replicas,
             LoadTracker loads,
             Occupancy occupancy,
@@ -93,8 +96,10 @@ public final class CapacityAdmission {
     /** Returns the refusal of a request, or null to admit it. {@code target} is null if it would have to wait. */
     public @Nullable Failure checkCapacity(
             ReplicaCriteria criteria, @Nullable Target target, long remainingNanos, long nowNanos) {
-        String excess = occupancy.describeExcess(model.isCritical());
+        RequestRank rank = criteria.rank;
+        String excess = occupancy.describeExcess(model.isCritical(), rank.overtakes);
         if (excess != null) {
+            rank.recordContention(false);
             return refuse(excess);
         }
         if (!replicas.hasReplica(criteria.digest)) {
@@ -111,28 +116,64 @@ public final class CapacityAdmission {
         }
         if (criteria.isExclusiveOnly()) {
             // Without a token, a request must not build up a queue in front of those that have one.
-            return target != null && target.queuePosition() <= 1 ? null : refusals.createQuotaRefusal(executionNanos);
+            return target != null && (target.queuePosition() <= 1 || (rank.overtakes && replicas.isShallow(target)))
+                    ? null
+                    : refusals.createQuotaRefusal(executionNanos);
         }
         if (limitingMachine != null) {
-            return checkCpuWait(limitingMachine, remainingNanos - executionNanos, nowNanos);
+            return checkCpuWait(limitingMachine, rank, remainingNanos - executionNanos, nowNanos);
         }
         boolean shallow = replicas.isShallow(target);
-        long waitNanos = target != null ? target.waitNanos() : estimateGatewayWaitNanos(nowNanos);
+        long waitNanos = target != null
+                ? estimateWorkerWaitNanos(target, rank)
+                : stretchWait(estimateGatewayWaitNanos(rank, nowNanos), rank);
         congestedNanos = waitNanos > executionNanos ? nowNanos : congestedNanos;
+        if (!shallow || waitNanos > executionNanos) {
+            rank.recordContention(false);
+        }
         // However many requests it holds, a backlog that short delays none of them noticeably.
         boolean negligible =
                 waitNanos + executionNanos < model.getPolicy().getDeadlineNanos() / THRESHOLDS.negligibleWaitDivisor();
         boolean tolerated =
                 waitNanos + executionNanos < model.getPolicy().getDeadlineNanos() / THRESHOLDS.toleratedWaitDivisor();
         updateOverload(shallow, tolerated, nowNanos);
-        double waitShare = shallow ? THRESHOLDS.maxWaitShare() : getMaxWaitShare(nowNanos);
-        if ((!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * waitShare))
-                || (overloaded && !shallow && !negligible)) {
+        boolean dispatchable = replicas.acceptsDispatch(target, rank);
+        double waitShare = dispatchable ? THRESHOLDS.maxWaitShare() : getMaxWaitShare(nowNanos);
+        boolean shed = overloaded && !dispatchable && !negligible;
+        if (shed && rank.overtakes) {
+            // The overload is that of the later ranks. If this rank backs up too, its largest tenants are refused
+            // first.
+            shed = false;
+            waitShare *= waitingCount.applyAsInt(rank.value) == 0 ? 1 : (2 - rank.shareUse) / 6;
+        }
+        if (shed || (!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * waitShare))) {
+            rank.recordContention(false);
             lastRefusalNanos = nowNanos;
             return refuse("has " + replicas.countReplicas(queueDigest)
                     + " ready replicas, all busy; the expected wait is " + formatMillis(waitNanos));
         }
         return null;
+    }
+
+    public long estimateWorkerWaitNanos(Target target, RequestRank rank) {
+        return stretchWait((long) ((double) target.waitNanos() * rank.queueFraction), rank);
+    }
+
+    /**
+     * Requests of lower ranks that arrive during a wait go first. If they use the fraction u of the capacity, they divide the
+     * mean wait by 1 - u, and its tail by about the square of that.
+     */
+    private long stretchWait(long waitNanos, RequestRank rank) {
+        if (rank.precedingFraction == 0) {
+            return waitNanos;
+        }
+        // In an overload the admitted requests are the capacity, which other models or the CPUs may keep below the
+        // slots.
+        double utilization = overloaded || isCpuLimited()
+                ? rank.precedingFraction
+                : Math.min(rank.precedingFraction, rank.precedingSlots / Math.max(1, replicas.countSlots(queueDigest)));
+        double remaining = Math.max(0.2, 1 - utilization);
+        return (long) ((double) waitNanos / (remaining * remaining));
     }
 
     /** A limit for lack of CPU time may yet fall several times over, so a queue behind one gets less of the slack. */
@@ -143,10 +184,11 @@ public final class CapacityAdmission {
         return model.isCritical() ? 0.5 : claim.isWithinReserve(nowNanos) ? 0.25 : 0.125;
     }
 
-    private @Nullable Failure checkCpuWait(MachineLimiter machine, long slackNanos, long nowNanos) {
+    private @Nullable Failure checkCpuWait(MachineLimiter machine, RequestRank rank, long slackNanos, long nowNanos) {
         congestedNanos = nowNanos;
         cpuLimitedUntilNanos = nowNanos + model.getPolicy().getDeadlineNanos();
-        return machine.estimateWaitNanos(claim, waitingCount.getAsInt() + 1, nowNanos)
+        rank.recordContention(false);
+        return stretchWait(machine.estimateWaitNanos(claim, waitingCount.applyAsInt(rank.value) + 1, nowNanos), rank)
                         > (long) ((double) slackNanos * getMaxWaitShare(nowNanos))
                 ? refuse("has " + replicas.countReplicas(queueDigest) + " ready replicas, whose workers lack CPU time")
                 : null;
@@ -223,12 +265,12 @@ public final class CapacityAdmission {
     }
 
     /** Returns how long a call that joins the waiting ones will wait, by Little's law, with the loads that fit the deadline. */
-    private long estimateGatewayWaitNanos(long nowNanos) {
+    private long estimateGatewayWaitNanos(RequestRank rank, long nowNanos) {
         int gatewayCount = model.gateway.getGatewayCount();
         int inFlightCount = replicas.countInFlight(queueDigest);
         boolean expectsCapacity = expectsCapacity(nowNanos);
         int slotCount = Math.max(1, replicas.countSlots(queueDigest) + (expectsCapacity ? loads.getLoadingCount() : 0));
-        long callCount = waitingCount.getAsInt() + 1L;
+        long callCount = waitingCount.applyAsInt(rank.value) + 1L;
         long responseNanos = Math.max(model.responseTime.getMeanNanos(), model.getExecutionNanos());
         long waitNanos = callCount * responseNanos / Math.max(1, Math.max(inFlightCount, slotCount / gatewayCount));
         long drainNanos = (callCount + Math.max(0, inFlightCount - slotCount)) * model.getExecutionNanos() / slotCount;
@@ -291,13 +333,13 @@ public final class CapacityAdmission {
         } else if (nowNanos - backedUpSinceNanos < intervalNanos / 2) {
             earlyPeakCount = Math.max(earlyPeakCount, occupancy.getCallCount());
         } else if (!overloaded && nowNanos - backedUpSinceNanos > intervalNanos) {
-            boolean explainedByBursts = lastRefusalNanos - backedUpSinceNanos < 0
-                    && waitingCount.getAsInt() < arrivals.estimateBurstBacklog();
+            boolean explainedByBursts =
+                    lastRefusalNanos - backedUpSinceNanos < 0 && countWaitingCalls() < arrivals.estimateBurstBacklog();
             // Clients with a fixed number of requests in flight keep a backlog that does not grow.
             boolean constant = tolerated && occupancy.getCallCount() <= earlyPeakCount + Math.sqrt(earlyPeakCount);
             // A backlog that refusals keep at its limit is as often a little shorter as a little longer.
             boolean shrinking =
-                    waitingCount.getAsInt() < initialWaitingCount && nowNanos - lastRefusalNanos > intervalNanos / 2;
+                    countWaitingCalls() < initialWaitingCount && nowNanos - lastRefusalNanos > intervalNanos / 2;
             if (shrinking || explainedByBursts || constant) {
                 startInterval(nowNanos);
             } else {
@@ -307,10 +349,14 @@ public final class CapacityAdmission {
         }
     }
 
+    private int countWaitingCalls() {
+        return waitingCount.applyAsInt(Integer.MAX_VALUE);
+    }
+
     private void startInterval(long nowNanos) {
         backedUp = true;
         backedUpSinceNanos = nowNanos;
-        initialWaitingCount = waitingCount.getAsInt();
+        initialWaitingCount = countWaitingCalls();
         earlyPeakCount = 0;
     }
 

@@ -28,12 +28,18 @@ public final class Occupancy {
         }
     }
 
-    /** Returns why the model may not add a request, or null if it may. */
+    /** Returns why the model may not add a request, or null if it may. One that {@code overtakes} others finds room that those leave. */
     @Nullable
-    String describeExcess(boolean critical) {
+    String describeExcess(boolean critical, boolean overtakes) {
+        double scale = overtakes ? 1.25 : 1;
         Occupancy total = Objects.requireNonNullElse(gateway, this);
-        return exceedsShare(total.inputBytes, inputBytes, THRESHOLDS.maxInputBytes(), critical)
-                        || exceedsShare(total.callCount, callCount, THRESHOLDS.maxActiveCalls(), critical)
+        return exceedsShare(
+                                total.inputBytes,
+                                inputBytes,
+                                (long) (scale * (double) THRESHOLDS.maxInputBytes()),
+                                critical)
+                        || exceedsShare(
+                                total.callCount, callCount, (long) (scale * THRESHOLDS.maxActiveCalls()), critical)
                 ? "has " + callCount + " requests with " + inputBytes
                         + " input bytes at this gateway, which is at its limit"
                 : null;

@@ -3,9 +3,11 @@ package com.dinvale.modelpool.core.routing.admission;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
+import com.dinvale.modelpool.core.tenant.RequestRank;
 import java.math.BigDecimal;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -38,11 +40,37 @@ public final class Refusals {
     public Failure createQuotaRefusal(long retryAfterNanos) {
         if (formattedQuotaRate != model.getPolicy().getQuotaRate()) {
             formattedQuotaRate = model.getPolicy().getQuotaRate();
-            String rate =
-                    BigDecimal.valueOf(formattedQuotaRate).stripTrailingZeros().toPlainString();
-            quotaMessage = formatMessage(Reason.QUOTA_EXCEEDED, "is over its quota of " + rate + " requests/s");
+            quotaMessage =
+                    formatMessage(Reason.QUOTA_EXCEEDED, "is over its quota of " + formatRate(formattedQuotaRate));
         }
         return createRefusal(Reason.QUOTA_EXCEEDED, quotaMessage, retryAfterNanos);
+    }
+
+    public Failure createTenantRefusal(String tenant, double quotaRate, long retryAfterNanos) {
+        return createOverload(
+                Reason.QUOTA_EXCEEDED,
+                "is refused to tenant '" + tenant + "', which is over its quota of " + formatRate(quotaRate)
+                        + " for all models",
+                retryAfterNanos);
+    }
+
+    private static String formatRate(double rate) {
+        return BigDecimal.valueOf(rate).stripTrailingZeros().toPlainString() + " requests/s";
+    }
+
+    /** Adds the tenant to a refusal for quota or capacity. */
+    public static Failure nameTenant(Failure refusal, Caller caller, RequestRank rank) {
+        if ((caller.tenant().isEmpty() && !caller.bulk())
+                || (refusal.reason() != Reason.QUOTA_EXCEEDED && refusal.reason() != Reason.NO_CAPACITY)) {
+            return refusal;
+        }
+        String tenant = caller.tenant().isEmpty() ? "" : " of tenant '" + caller.tenant() + "'";
+        String detail = caller.bulk()
+                ? "; bulk requests" + tenant + " get only what the others leave"
+                : rank.isWithinShare()
+                        ? "; the requests" + tenant + " are within its fair share"
+                        : "; the requests" + tenant + " have reached its fair share";
+        return refusal.withDetail(detail);
     }
 
     public Failure createFallback(Reason reason, String detail) {

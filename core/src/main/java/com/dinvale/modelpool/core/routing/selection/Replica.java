@@ -52,6 +52,7 @@ public final class Replica {
     private final int[] attemptCounts;
 
     private int inFlightCount;
+    private int backoffRank;
     private long backoffEndNanos;
 
     public Replica(
@@ -92,13 +93,14 @@ public final class Replica {
         return attemptCounts.length;
     }
 
-    /** No attempt is sent here before {@code endNanos}. */
-    public void backOffUntil(long endNanos) {
+    /** No attempt of {@code minRank} or above is sent here before {@code endNanos}. */
+    public void backOffUntil(int minRank, long endNanos) {
+        backoffRank = minRank;
         backoffEndNanos = endNanos;
     }
 
-    boolean isBackingOff(long nowNanos) {
-        return backoffEndNanos - nowNanos > 0;
+    boolean isBackingOff(int rank, long nowNanos) {
+        return rank >= backoffRank && backoffEndNanos - nowNanos > 0;
     }
 
     /** Returns the time that an attempt is expected to lose here, against a peer with the same backlog. */

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.routing.selection;
 import com.dinvale.modelpool.core.routing.overload.CpuClaim;
 import com.dinvale.modelpool.core.routing.overload.MachineLimiter;
 import com.dinvale.modelpool.core.routing.state.VersionRoles;
+import com.dinvale.modelpool.core.tenant.RequestRank;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaCriteria {
     /** The requested digest; empty for any. */
     public final String digest;
+
+    public final RequestRank rank;
 
     /** The role of the version to whose share the request belongs. */
     final VersionRoles.Role share;
@@ -25,7 +28,8 @@ public final class ReplicaCriteria {
     private int refusalCount;
     private int executionCount = 1;
 
-    ReplicaCriteria(String digest, VersionRoles.Role share, CpuClaim claim) {
+    ReplicaCriteria(String digest, VersionRoles.Role share, CpuClaim claim, RequestRank rank) {
+        this.rank = rank;
         this.claim = claim;
         this.digest = digest;
         this.share = share;
@@ -92,7 +96,7 @@ public final class ReplicaCriteria {
     }
 
     boolean acceptsReplica(Replica replica, long nowNanos) {
-        return !replica.isBackingOff(nowNanos)
+        return !replica.isBackingOff(rank.value, nowNanos)
                 && replica != failedReplica
                 && (digest.isEmpty() || digest.equals(replica.digest))
                 && (!exclusiveOnly || replica.slots.exclusiveCount() > 0)

@@ -9,6 +9,7 @@ import com.dinvale.modelpool.core.routing.state.ModelContext;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import com.dinvale.modelpool.core.routing.state.VersionRoles;
 import com.dinvale.modelpool.core.routing.state.VersionRoles.Role;
+import com.dinvale.modelpool.core.tenant.RequestRank;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -49,6 +50,7 @@ public final class ReplicaSelector {
     private final SequencedSet<Replica> ejectedReplicas = new LinkedHashSet<>();
     private DispatchStrategy strategy;
     private int servingCount;
+    private final SlotForecast forecast = new SlotForecast();
 
     public ReplicaSelector(ModelContext model) {
         this.model = model;
@@ -250,7 +252,7 @@ public final class ReplicaSelector {
     }
 
     /** Creates the criteria of a request for {@code digest}, or for the serving versions if it is empty. */
-    public ReplicaCriteria createCriteria(String digest, CpuClaim claim) {
+    public ReplicaCriteria createCriteria(String digest, CpuClaim claim, RequestRank rank) {
         double heldShare = model.getPolicy().getCanaryPercent() / 100;
         double trialShare = 0;
         for (Group group : groups.values()) {
@@ -266,7 +268,10 @@ public final class ReplicaSelector {
             }
         }
         return new ReplicaCriteria(
-                digest, drawShare(heldShare) ? Role.HELD : drawShare(trialShare) ? Role.TRIAL : Role.SERVING, claim);
+                digest,
+                drawShare(heldShare) ? Role.HELD : drawShare(trialShare) ? Role.TRIAL : Role.SERVING,
+                claim,
+                rank);
     }
 
     private boolean drawShare(double share) {
@@ -275,6 +280,36 @@ public final class ReplicaSelector {
 
     /** Returns the best target that {@code criteria} accepts, or null if there is none now. Reserves nothing. */
     public @Nullable Target selectTarget(ReplicaCriteria criteria, long nowNanos) {
+        Target target = selectReplica(criteria, nowNanos);
+        RequestRank rank = criteria.rank;
+        if (target == null
+                || target.queuePosition() == 0
+                || !rank.isWithinShare()
+                || !rank.overtakes
+                || groups.size() > 1) {
+            return target;
+        }
+        // The attempt must reach the worker before the slot is free.
+        Replica soonest = forecast.findReplica(
+                nowNanos + model.gateway.roundTrip.getMeanNanos() + model.getExecutionNanos() / 16);
+        if (soonest == null) {
+            return target;
+        }
+        Group group = groups.get(soonest.version);
+        boolean usable = group != null
+                && group.replicas.contains(soonest)
+                && !soonest.health.isSuspect()
+                && !soonest.health.isSlow()
+                && criteria.acceptsReplica(soonest, nowNanos);
+        Target predicted = group != null && usable ? group.strategy.evaluateReplica(soonest, criteria, nowNanos) : null;
+        if (acceptsDispatch(predicted, rank)) {
+            return predicted;
+        }
+        forecast.claimSlot(soonest);
+        return target;
+    }
+
+    private @Nullable Target selectReplica(ReplicaCriteria criteria, long nowNanos) {
         int eligibleCount = countReplicas(criteria.digest);
         if (eligibleCount == 1) {
             criteria.clearFailure();
@@ -360,14 +395,28 @@ public final class ReplicaSelector {
         return target != null && target.isShallow(servingCount);
     }
 
+    /** As {@link #isShallow}. Requests that {@code rank} overtakes fill a shallow queue, so it may have as much again. */
+    public boolean acceptsDispatch(@Nullable Target target, RequestRank rank) {
+        return target != null
+                && target.queuePosition() <= (rank.overtakes ? 2 : 1) * target.getShallowLimit(servingCount);
+    }
+
     public void onAttemptSent(Target target, ReplicaCriteria criteria, long nowNanos) {
         criteria.getUsedWorkerIds().add(target.replica().workerId);
         criteria.recordAttempt(isUnproven(target.replica()));
+        if (criteria.rank.isWithinShare()) {
+            forecast.claimSlot(target.replica());
+        }
         updateAttemptCount(target, 1).onAttemptSent(target, nowNanos);
     }
 
     public void onAttemptEnded(Target target, ReplicaCriteria criteria, SlotReport report, long nowNanos) {
         criteria.getUsedWorkerIds().remove(target.replica().workerId);
+        if (criteria.rank.hasCompetitors()
+                && !report.refusedBusy()
+                && report.backlog() >= target.replica().getSlotCount()) {
+            forecast.recordBusySlot(target.replica(), nowNanos, model.getExecutionNanos());
+        }
         updateAttemptCount(target, -1).onAttemptEnded(target, report, nowNanos);
     }
 

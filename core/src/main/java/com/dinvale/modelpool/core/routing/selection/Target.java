@@ -21,10 +21,12 @@ public record Target(
 
     /** Whether the attempt queues no deeper than keeps the slots of {@code replicaCount} replicas busy between dispatches. */
     boolean isShallow(int replicaCount) {
-        return queuePosition
-                <= Math.max(
-                        getShallowPosition(replica.getSlotCount()),
-                        THRESHOLDS.minPoolCount() / Math.max(1, replicaCount));
+        return queuePosition <= getShallowLimit(replicaCount);
+    }
+
+    int getShallowLimit(int replicaCount) {
+        return Math.max(
+                getShallowPosition(replica.getSlotCount()), THRESHOLDS.minPoolCount() / Math.max(1, replicaCount));
     }
 
     /** Returns the queue position that is shallow however many replicas there are. */

@@ -1,0 +1,157 @@
+package com.dinvale.modelpool.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.dinvale.modelpool.api.Caller;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.TenantPolicy;
+import com.dinvale.modelpool.simulator.TenantRun.Pool;
+import com.dinvale.modelpool.simulator.TenantRun.Source;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class TenantSharesTest {
+    private static final Pool QUOTA = new Pool(Priority.STANDARD, 3, 2, 20, 1000, 200);
+    private static final Pool CAPACITY = new Pool(Priority.STANDARD, 3, 2, 80, 2000, 100_000);
+
+    static List<Pool> listPools() {
+        return List.of(QUOTA, CAPACITY, new Pool(Priority.CRITICAL, 3, 2, 20, 180, 200));
+    }
+
+    private static Supplier<Caller> useOwnKey(String tenant) {
+        return () -> new Caller(tenant, tenant, tenant, false);
+    }
+
+    private static void finishAfter(TenantRun run, int seconds) {
+        run.runFor(seconds);
+        run.finishRun();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listPools")
+    void floodsAtDifferentGatewaysDivideTheModelByWeight(Pool pool) {
+        TenantRun run = new TenantRun(
+                pool, 1, TenantPolicy.newBuilder().setName("gold").setWeight(3).build());
+        Source gold = run.addSource(250, useOwnKey("gold"));
+        Source basic = run.addSource(600, () -> TenantRun.nameTenant("basic"));
+        basic.singleGateway = true;
+        finishAfter(run, 25);
+
+        assertThat(gold.getGoodput(5, 25)).isCloseTo(150, withinPercentage(10));
+        assertThat(run.getGoodput(5, 25)).isCloseTo(200, withinPercentage(3));
+        assertThat(basic.lastRefusal).contains("tenant 'basic' have reached its fair share");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listPools")
+    void tenantAloneGetsEverythingUntilAnotherArrives(Pool pool) {
+        TenantRun run = new TenantRun(pool, 1);
+        Source flood = run.addSource(600, useOwnKey("flood"));
+        flood.singleGateway = true;
+        run.runFor(15);
+        Source small = run.addSource(10, useOwnKey("small"));
+        finishAfter(run, 20);
+
+        assertThat(flood.getGoodput(5, 15)).isCloseTo(200, withinPercentage(2));
+        assertThat(small.getLossRatio(15, 35)).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listPools")
+    void bulkRequestsGetWhatInteractiveOnesLeave(Pool pool) {
+        TenantRun run = new TenantRun(pool, 1);
+        Source interactive = run.addSource(120, useOwnKey("acme"));
+        run.runFor(2);
+        Source bulk = run.addSource(600, () -> new Caller("acme", "acme", "acme", true));
+        finishAfter(run, 23);
+
+        assertThat(interactive.getLossRatio(2, 25)).isLessThanOrEqualTo(0.001);
+        assertThat(run.getGoodput(5, 25)).isCloseTo(200, withinPercentage(3));
+        assertThat(bulk.lastRefusal).contains("bulk requests of tenant 'acme'");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listPools")
+    void newNameForEachRequestGainsOnlyItsKeysShare(Pool pool) {
+        TenantRun run = new TenantRun(pool, 1);
+        Source honest = run.addSource(300, useOwnKey("honest"));
+        run.addSource(2000, () -> TenantRun.nameTenant("new-" + run.world.getNanos()));
+        run.runFor(15);
+
+        assertThat(honest.getGoodput(5, 15)).isGreaterThan(90);
+        assertThat(run.world.gateways)
+                .allSatisfy(gateway -> assertThat(
+                                gateway.getRouter().getTenantShares().getLoadCount())
+                        .isEqualTo(2));
+    }
+
+    @Test
+    void capacityIsDividedBySlotTime() {
+        TenantRun run = new TenantRun(CAPACITY, 1);
+        Source cheap = run.addSource(300, useOwnKey("cheap"));
+        Source costly = run.addSource(300, useOwnKey("costly"));
+        costly.costFactor = 4;
+        finishAfter(run, 30);
+
+        assertThat(cheap.getGoodput(10, 30)).isCloseTo(100, withinPercentage(15));
+        assertThat(costly.getGoodput(10, 30)).isCloseTo(25, withinPercentage(15));
+    }
+
+    @Test
+    void quotaIsDividedByRequests() {
+        TenantRun run = new TenantRun(QUOTA, 1);
+        Source cheap = run.addSource(300, useOwnKey("cheap"));
+        run.addSource(600, useOwnKey("costly")).costFactor = 3;
+        finishAfter(run, 25);
+
+        assertThat(cheap.getGoodput(5, 25)).isCloseTo(100, withinPercentage(10));
+    }
+
+    @Test
+    void tenantQuotaBoundsTheTenantAndTheTenantsThatItsKeysName() {
+        TenantRun run = new TenantRun(
+                QUOTA,
+                1,
+                TenantPolicy.newBuilder()
+                        .setName("backend")
+                        .setWeight(1)
+                        .setQuotaRate(60)
+                        .build(),
+                TenantPolicy.newBuilder()
+                        .setName("trial")
+                        .setWeight(1)
+                        .setQuotaRate(20)
+                        .build());
+        Source trial = run.addSource(300, () -> TenantRun.nameTenant("trial"));
+        trial.singleGateway = true;
+        Source other = run.addSource(100, useOwnKey("other"));
+        run.runFor(20);
+        assertThat(trial.getGoodput(0, 20)).isBetween(19.0, 20.5);
+        assertThat(trial.lastRefusal)
+                .startsWith("QUOTA_EXCEEDED")
+                .contains("tenant 'trial', which is over its quota of 20 requests/s");
+
+        Source named = run.addSource(300, run.createZipfCallers(100));
+        finishAfter(run, 20);
+        assertThat(named.getGoodput(20, 40) + trial.getGoodput(20, 40)).isBetween(57.0, 61.0);
+        assertThat(other.getLossRatio(0, 40)).isZero();
+    }
+
+    @Test
+    void stateOfTenantsAndQuotasEndsWithTheirTraffic() {
+        TenantRun run = new TenantRun(QUOTA, 1);
+        run.addSource(600, run.createZipfCallers(1000));
+        run.runFor(5);
+        GatewayNode gateway = run.world.gateways.getFirst();
+        assertThat(gateway.getRouter().getTenantShares().getLoadCount()).isGreaterThan(10);
+        run.finishRun();
+        run.runFor(30);
+
+        assertThat(gateway.getRouter().getTenantShares().getLoadCount()).isZero();
+        assertThat(gateway.getQuotas().getActiveQuotaCount()).isZero();
+    }
+}
