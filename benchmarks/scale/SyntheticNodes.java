@@ -149,6 +149,7 @@ public final class SyntheticNodes {
                     .setCacheBytes(192 << 10)
                     .setMachineId(id)
                     .setDistinguishesVersions(true)
+                    .setReadsExcerptDifferences(true)
                     .setMachineCpuCount(2)
                     .build();
             hello = NodeHello.newBuilder()

@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.RandomAccess;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -137,6 +139,17 @@ final class MessageTable<M extends MessageLite> {
         return next;
     }
 
+    MessageTable<M> retainNames(Set<String> names) {
+        List<String> otherNames = new ArrayList<>();
+        byName.forEachUnshared(MessageTrie.EMPTY, message -> {
+            String name = message.readName();
+            if (!names.contains(name)) {
+                otherNames.add(name);
+            }
+        });
+        return changeMessages(List.of(), otherNames);
+    }
+
     private MessageTable<M> replaceMessage(String name, @Nullable M message, MessageTable<M> original) {
         EncodedMessage previous = findEncoded(name);
         byte[] bytes = message == null ? null : EncodedMessage.encodeMessage(message);
@@ -191,6 +204,16 @@ final class MessageTable<M extends MessageLite> {
             }
         });
         return new View<>(schema.parser(), List.copyOf(page.values()));
+    }
+
+    /** Returns a superset of the names that differ in {@code other}, or null if it would have over {@code limit}. */
+    @Nullable
+    Set<String> findUnsharedNames(MessageTable<M> other, int limit) {
+        Set<String> names = new LinkedHashSet<>();
+        Predicate<EncodedMessage> collector = message -> !names.add(message.readName()) || names.size() <= limit;
+        return byName.visitUnshared(other.byName, collector) && other.byName.visitUnshared(byName, collector)
+                ? names
+                : null;
     }
 
     /** Returns the messages that {@code base} lacks, or has with other content. */

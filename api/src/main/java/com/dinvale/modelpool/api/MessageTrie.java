@@ -84,21 +84,31 @@ record MessageTrie(@Nullable Object root) {
 
     /** Visits, in the order of their keys, the messages that {@code other} does not hold too. */
     void forEachUnshared(MessageTrie other, Consumer<EncodedMessage> action) {
-        visitUnshared(root, other.root, 0, action);
+        visitUnshared(root, other.root, 0, message -> {
+            action.accept(message);
+            return true;
+        });
+    }
+
+    /** As {@link #forEachUnshared}, but stops and returns false once {@code visitor} does. */
+    boolean visitUnshared(MessageTrie other, Predicate<EncodedMessage> visitor) {
+        return visitUnshared(root, other.root, 0, visitor);
     }
 
     @SuppressWarnings("ReferenceEquality") // Identity is what tells that two trees share a subtree.
-    private static void visitUnshared(
-            @Nullable Object slot, @Nullable Object other, int depth, Consumer<EncodedMessage> action) {
+    private static boolean visitUnshared(
+            @Nullable Object slot, @Nullable Object other, int depth, Predicate<EncodedMessage> visitor) {
         if (slot == null || slot == other) {
-            return;
+            return true;
         }
         if (slot instanceof EncodedMessage message && !(other instanceof Object[])) {
-            action.accept(message);
-            return;
+            return visitor.test(message);
         }
         for (int digit = 0; digit < WIDTH; digit++) {
-            visitUnshared(getChild(slot, depth, digit), getChild(other, depth, digit), depth + 1, action);
+            if (!visitUnshared(getChild(slot, depth, digit), getChild(other, depth, digit), depth + 1, visitor)) {
+                return false;
+            }
         }
+        return true;
     }
 }

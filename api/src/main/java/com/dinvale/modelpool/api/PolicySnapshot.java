@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -292,6 +293,11 @@ public final class PolicySnapshot {
         return new ModelChanges(base.models, models);
     }
 
+    /** Returns at least the names of {@link #compareModels}, or null if that would cost more than {@code limit} of them. */
+    public @Nullable Set<String> findChangedNames(PolicySnapshot base, int limit) {
+        return models.findUnsharedNames(base.models, limit);
+    }
+
     /** The cost is as for {@link #compareModels}. */
     public boolean hasSameKeys(PolicySnapshot other) {
         return keys.getCount() == other.keys.getCount()
@@ -415,18 +421,28 @@ public final class PolicySnapshot {
 
     /**
      * Returns the snapshot of {@code excerpt}. Returns this snapshot if the excerpt is older, belongs to another cluster,
-     * or does not name each of {@code requiredModels}, whose approval would then be unknown.
+     * is a difference from another revision, or is whole and does not name each of {@code requiredModels}, whose approval
+     * would then be unknown. Other models than those stay only until the next revision, which does not update them.
      */
-    public PolicySnapshot applyExcerpt(PolicyExcerpt excerpt, Collection<String> requiredModels) {
-        PolicySnapshot next = new PolicySnapshot(excerpt.getPolicy());
-        for (String name : requiredModels) {
-            if (!next.hasModel(name) && !excerpt.getAbsentModelsList().contains(name)) {
+    public PolicySnapshot applyExcerpt(PolicyExcerpt excerpt, Set<String> requiredModels) {
+        Policy next = excerpt.getPolicy();
+        if (next.getRevision() < getRevision() || isForeign(next)) {
+            return this;
+        }
+        MessageTable<ModelPolicy> nextModels;
+        if (excerpt.getBaseRevision() == 0) {
+            nextModels = NONE.models.changeMessages(next.getModelsList(), List.of());
+            Set<String> absentNames = Set.copyOf(excerpt.getAbsentModelsList());
+            if (!requiredModels.stream().allMatch(name -> nextModels.hasName(name) || absentNames.contains(name))) {
                 return this;
             }
+        } else if (excerpt.getBaseRevision() == getRevision()) {
+            nextModels = (next.getRevision() == getRevision() ? models : models.retainNames(requiredModels))
+                    .changeMessages(next.getModelsList(), excerpt.getAbsentModelsList());
+        } else {
+            return this;
         }
-        return next.getRevision() < getRevision() || isForeign(next.settings)
-                ? this
-                : new PolicySnapshot(next.settings, excerpt.getGatewayCount(), next.models, keys, revokedIds);
+        return new PolicySnapshot(extractSettings(next), excerpt.getGatewayCount(), nextModels, keys, revokedIds);
     }
 
     private boolean isForeign(Policy other) {

@@ -121,7 +121,7 @@ final class NodeConnection implements NodeSession {
     void beginSession(SessionRegistry owner) {
         registry = owner;
         lastUnpausedNanos = owner.getUnpausedNanos();
-        excerpts = hello.hasWorker() ? new ExcerptFeed() : null;
+        excerpts = hello.hasWorker() ? new ExcerptFeed(hello.getWorker().getReadsExcerptDifferences()) : null;
         if (link != null) {
             link.startHeartbeats();
         }

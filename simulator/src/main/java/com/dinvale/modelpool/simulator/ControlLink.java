@@ -74,7 +74,7 @@ final class ControlLink {
     final class Session {
         final Node node = process.node;
         final long helloRevision = listener.getPolicyRevision();
-        final ExcerptFeed excerpts = new ExcerptFeed();
+        final ExcerptFeed excerpts = new ExcerptFeed(true);
         private final Leader leader;
         private final Network.Stream upstream;
         private final Network.Stream downstream;

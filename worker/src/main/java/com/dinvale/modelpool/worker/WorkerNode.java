@@ -139,6 +139,7 @@ public final class WorkerNode implements RunningNode {
                                 ? settings.transfer().cacheBytes()
                                 : 0)
                 .setDistinguishesVersions(true)
+                .setReadsExcerptDifferences(true)
                 .setAllowsProcessRuntime(settings.allowsProcessRuntime())
                 .setAllowsPythonRuntime(settings.allowsProcessRuntime())
                 .setMaxModels(settings.maxModels())

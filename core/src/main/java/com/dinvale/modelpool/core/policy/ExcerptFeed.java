@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,9 +16,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates the policy excerpts for one session of one worker. Each names every model that the worker can have when it
+ * Creates the policy excerpts for one session of one worker. The first names every model that the worker can have when it
  * arrives: those of the last report, and those of the assignments that the report does not reflect. It also names the
- * models of the latest prefetches, so that a revocation cancels them.
+ * models of the latest prefetches, so that a revocation cancels them. Later ones name only those of them
+ * that have changed, and the models of their assignment.
  */
 public final class ExcerptFeed {
     /** Far more than a worker runs at once. */
@@ -25,12 +27,26 @@ public final class ExcerptFeed {
 
     private final Deque<List<String>> prefetchedModels = new ArrayDeque<>();
     private final Set<String> modelNames = new LinkedHashSet<>();
+    private final boolean sendsDifferences;
     private Assignment lastAssignment = Assignment.getDefaultInstance();
     private long sentRevision;
+    private long workerRevision;
     private boolean reported;
+
+    /** The policy that the worker has once the excerpts in flight have arrived; null if that is not certain. */
+    private @Nullable PolicySnapshot base;
+
+    /** Without {@code sendsDifferences}, every excerpt is whole. */
+    public ExcerptFeed(boolean sendsDifferences) {
+        this.sendsDifferences = sendsDifferences;
+    }
 
     public void recordReport(WorkerReport report) {
         reported = true;
+        if (report.getNeedsWholeExcerpt()) {
+            base = null;
+            sentRevision = 0;
+        }
         if (report.getAssignmentTerm() == lastAssignment.getTerm()
                 && report.getAssignmentSequence() >= lastAssignment.getSequence()) {
             modelNames.clear();
@@ -41,16 +57,36 @@ public final class ExcerptFeed {
 
     /** Returns the excerpt to send; null if the worker has {@code policy}, it is in flight, or no report has arrived. */
     public @Nullable PolicyExcerpt takeExcerpt(PolicySnapshot policy, long workerRevision) {
+        this.workerRevision = workerRevision;
         if (!reported || Math.max(sentRevision, workerRevision) >= policy.getRevision()) {
             return null;
         }
-        sentRevision = policy.getRevision();
-        return policy.createExcerpt(modelNames);
+        return createExcerpt(policy, List.of());
+    }
+
+    private PolicyExcerpt createExcerpt(PolicySnapshot policy, List<String> assignedNames) {
+        PolicySnapshot previous = base;
+        Set<String> changedNames = previous == null || previous.getRevision() < workerRevision
+                ? null
+                : policy.findChangedNames(previous, modelNames.size() + MAX_PREFETCH_COUNT);
+        if (reported) {
+            sentRevision = policy.getRevision();
+            base = sendsDifferences && workerRevision <= sentRevision ? policy : null;
+        }
+        if (previous == null || changedNames == null) {
+            return policy.createExcerpt(modelNames);
+        }
+        changedNames.retainAll(modelNames);
+        changedNames.addAll(assignedNames);
+        return policy.createExcerpt(changedNames).toBuilder()
+                .setBaseRevision(previous.getRevision())
+                .build();
     }
 
     /** Returns {@code assignment} with the excerpt that the worker needs to carry it out. */
     public Assignment attachExcerpt(Assignment assignment, PolicySnapshot policy) {
         lastAssignment = assignment;
+        List<String> assignedNames = new ArrayList<>();
         for (ApprovedArtifact artifact : assignment.getPrefetchesList()) {
             if (prefetchedModels.size() == MAX_PREFETCH_COUNT) {
                 prefetchedModels.remove();
@@ -59,11 +95,12 @@ public final class ExcerptFeed {
             prefetchedModels.add(Stream.ofNullable(policy.findApprovingModel(artifact.getDigest()))
                     .map(ModelPolicy::getName)
                     .toList());
-            modelNames.addAll(prefetchedModels.getLast());
+            assignedNames.addAll(prefetchedModels.getLast());
         }
-        assignment.getReplicasList().forEach(replica -> modelNames.add(replica.getModel()));
+        assignment.getReplicasList().forEach(replica -> assignedNames.add(replica.getModel()));
+        modelNames.addAll(assignedNames);
         return assignment.toBuilder()
-                .setPolicyExcerpt(policy.createExcerpt(modelNames))
+                .setPolicyExcerpt(createExcerpt(policy, assignedNames))
                 .build();
     }
 }

@@ -183,11 +183,7 @@ final class Residency<P> {
         return changed;
     }
 
-    void applyPolicy(PolicySnapshot policy) {
-        List.copyOf(replicas.values()).forEach(replica -> replica.applyPolicy(policy));
-    }
-
-    /** As {@link #applyPolicy}, for the replicas of one model. */
+    /** Drains the replicas of {@code model} that {@code policy} does not approve, and updates the others. */
     void applyPolicyTo(String model, PolicySnapshot policy) {
         List.copyOf(replicasByModel.getOrDefault(model, List.of())).forEach(replica -> replica.applyPolicy(policy));
     }

@@ -50,6 +50,7 @@ public final class WorkerCore<P> {
     private PolicySnapshot policy = PolicySnapshot.NONE;
     private WorkerReport lastReport = WorkerReport.getDefaultInstance();
     private boolean shortOfCpu;
+    private boolean needsWholeExcerpt;
     private long assignmentRevision;
     private long assignmentTerm;
     private long assignmentSequence;
@@ -127,15 +128,18 @@ public final class WorkerCore<P> {
 
     /** Drops the digests that {@code excerpt} revokes. Ignores one that is older, or that omits the model of a replica. */
     public void applyPolicyExcerpt(PolicyExcerpt excerpt) {
-        PolicySnapshot next = policy.applyExcerpt(
-                excerpt, listReplicas().stream().map(ReplicaStatus::getModel).toList());
-        boolean newer = next.getRevision() != policy.getRevision();
-        policy = next;
-        if (newer) {
-            residency.applyPolicy(policy);
+        PolicySnapshot previous = policy;
+        policy = policy.applyExcerpt(excerpt, residency.getModels());
+        boolean neededWholeExcerpt = needsWholeExcerpt;
+        needsWholeExcerpt =
+                excerpt.getBaseRevision() != 0 && excerpt.getPolicy().getRevision() > policy.getRevision();
+        if (policy.getRevision() != previous.getRevision()) {
+            policy.compareModels(previous).listNames().forEach(model -> residency.applyPolicyTo(model, policy));
             prefetches.applyPolicy(policy, excerpt.getAbsentModelsList());
             publishChanges();
             leader.onPolicyApplied();
+        } else if (needsWholeExcerpt != neededWholeExcerpt) {
+            publishChanges();
         }
     }
 
@@ -212,6 +216,7 @@ public final class WorkerCore<P> {
                 .setAssignmentSequence(assignmentSequence)
                 .addAllReplicas(listReplicas())
                 .setShortOfCpu(shortOfCpu)
+                .setNeedsWholeExcerpt(needsWholeExcerpt)
                 .setHasSpareProcess(host.hasSpareProcess())
                 .setTerminating(residency.isTerminating())
                 .build();

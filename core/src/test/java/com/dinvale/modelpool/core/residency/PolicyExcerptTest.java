@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** A worker that gets only excerpts of the policy, and what it tells the gateways. */
 class PolicyExcerptTest {
     private final FakeWorker worker = new FakeWorker(2, 3, 3);
-    private final ExcerptFeed feed = new ExcerptFeed();
+    private final ExcerptFeed feed = new ExcerptFeed(true);
     private long sequence;
 
     @Test
@@ -72,6 +72,70 @@ class PolicyExcerptTest {
                         .getPolicy()
                         .getModelsList())
                 .isEmpty();
+    }
+
+    private static PolicySnapshot removeModels(PolicySnapshot policy, String... names) {
+        return policy.changeModels(List.of(), List.of(names))
+                .replaceSettings(policy.getSettings().toBuilder().setRevision(policy.getRevision() + 1));
+    }
+
+    @Test
+    void laterExcerptsNameOnlyTheChangedAndTheAssignedModels() {
+        PolicySnapshot policy = createPolicy("cluster", 1, "first", "second", "third", "other");
+        feed.recordReport(worker.report);
+        assignModel("first", policy);
+        assignModel("second", policy);
+        PolicySnapshot next = removeModels(policy, "first", "other");
+
+        PolicyExcerpt excerpt = requireNonNull(feed.takeExcerpt(next, 1));
+        worker.core.applyPolicyExcerpt(excerpt);
+        Assignment assignment = feed.attachExcerpt(
+                Assignment.newBuilder()
+                        .addReplicas(FakeWorker.createDesired("third", ReplicaClass.ELASTIC, 0, 0))
+                        .build(),
+                next);
+
+        assertThat(excerpt.getPolicy().getModelsList()).isEmpty();
+        assertThat(excerpt.getAbsentModelsList()).containsExactly("first");
+        assertThat(assignment.getPolicyExcerpt().getPolicy().getModelsList())
+                .extracting(ModelPolicy::getName)
+                .containsExactly("third");
+        assertThat(worker.getOutcome(runAttempt("first"))).isEqualTo("NOT_APPROVED");
+        assertThat(worker.getOutcome(runAttempt("second"))).isEqualTo("OK");
+    }
+
+    @Test
+    void workerThatLacksTheBaseOfADifferenceGetsAWholeExcerpt() {
+        PolicySnapshot policy = createPolicy("cluster", 1, "first", "second");
+        feed.recordReport(worker.report);
+        assignModel("first", policy);
+        PolicySnapshot lost = removeModels(policy, "first");
+        PolicySnapshot next = removeModels(lost, "second");
+        feed.takeExcerpt(lost, 1);
+
+        worker.core.applyPolicyExcerpt(requireNonNull(feed.takeExcerpt(next, 1)));
+        assertThat(worker.core.getPolicy().getRevision()).isEqualTo(1);
+        feed.recordReport(worker.report);
+        worker.core.applyPolicyExcerpt(requireNonNull(feed.takeExcerpt(next, 1)));
+
+        assertThat(worker.core.getPolicy().getRevision()).isEqualTo(3);
+        assertThat(worker.report.getNeedsWholeExcerpt()).isFalse();
+        assertThat(worker.getOutcome(runAttempt("first"))).isEqualTo("NOT_APPROVED");
+    }
+
+    @Test
+    void workerForgetsAModelWithoutAReplicaAtTheNextRevision() {
+        PolicySnapshot policy = createPolicy("cluster", 1, "first");
+        feed.recordReport(worker.report);
+        assignModel("first", policy);
+        worker.core.drainReplicas();
+        worker.clock.advanceBy(FakeWorker.LOAD_NANOS);
+        feed.recordReport(worker.report);
+
+        worker.core.applyPolicyExcerpt(requireNonNull(feed.takeExcerpt(removeModels(policy, "first"), 1)));
+
+        assertThat(worker.core.getPolicy().getRevision()).isEqualTo(2);
+        assertThat(worker.core.getPolicy().getModelCount()).isZero();
     }
 
     @Test
@@ -179,7 +243,7 @@ class PolicyExcerptTest {
     @Test
     void prefetchNeedsAnApprovalAndEndsWithIt() {
         FakeWorker prefetcher = new FakeWorker(1, 1, 1);
-        ExcerptFeed excerpts = new ExcerptFeed();
+        ExcerptFeed excerpts = new ExcerptFeed(true);
         Assignment.Builder assignment = Assignment.newBuilder().setTerm(1).setSequence(1);
         assignment.addPrefetchesBuilder().setDigest("approved");
         assignment.addPrefetchesBuilder().setDigest("revoked");

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -406,7 +407,7 @@ final class VirtualPool {
             slots = new SlotScheduler<>(clock, slotCount);
             endpoint = new DispatchEndpoint<>(
                     clock, slots, this, () -> stalePolicy != null ? stalePolicy : policy, message -> {
-                        stalePolicy = stalePolicy == null ? null : stalePolicy.applyExcerpt(message, List.of());
+                        stalePolicy = stalePolicy == null ? null : stalePolicy.applyExcerpt(message, Set.of());
                         publishTable();
                     });
             table = ReplicaTable.newBuilder()
