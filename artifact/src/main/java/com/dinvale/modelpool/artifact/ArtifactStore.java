@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -20,7 +21,12 @@ public interface ArtifactStore extends AutoCloseable {
     int CONCURRENT_TRANSFERS = 16;
 
     /** Returns once the file is durable in the store, or in a majority of several. Pushing it again replaces a damaged copy. */
-    ApprovedArtifact pushFile(Path file);
+    default ApprovedArtifact pushFile(Path file) {
+        return pushSource(UploadSource.inspectFile(file, _ -> {}), _ -> {});
+    }
+
+    /** As {@link #pushFile}. {@code progress} gets the size of each part that has been sent, on any thread. */
+    ApprovedArtifact pushSource(UploadSource source, LongConsumer progress);
 
     /** Pushes several files at a time, and returns their artifacts in the order of {@code files}. */
     default List<ApprovedArtifact> pushFiles(List<Path> files) {

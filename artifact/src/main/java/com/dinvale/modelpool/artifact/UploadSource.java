@@ -1,10 +1,12 @@
 package com.dinvale.modelpool.artifact;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongConsumer;
 
 /** A local file that is about to be pushed, with the manifest that the store must end up with. */
 public record UploadSource(Path file, ChunkManifest manifest) {
@@ -22,9 +24,21 @@ public record UploadSource(Path file, ChunkManifest manifest) {
         return sizeBytes;
     }
 
-    public static UploadSource inspectFile(Path file) {
+    /** Opens {@code file}. {@code progress} gets the size of each read. */
+    public static InputStream openFile(Path file, LongConsumer progress) throws IOException {
+        return new FilterInputStream(Files.newInputStream(file)) {
+            @Override
+            public int read(byte[] target, int offset, int length) throws IOException {
+                int byteCount = super.read(target, offset, length);
+                progress.accept(Math.max(0, byteCount));
+                return byteCount;
+            }
+        };
+    }
+
+    public static UploadSource inspectFile(Path file, LongConsumer progress) {
         long sizeBytes = checkFile(file);
-        try (InputStream input = Files.newInputStream(file)) {
+        try (InputStream input = openFile(file, progress)) {
             return new UploadSource(file, ManifestBuilder.computeManifest(input, sizeBytes));
         } catch (IOException e) {
             throw new InvalidInputException("cannot read " + file + ": " + e.getMessage(), e);

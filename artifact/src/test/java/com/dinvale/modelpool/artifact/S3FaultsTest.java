@@ -95,7 +95,7 @@ class S3FaultsTest {
     @Test
     void largeArtifactIsReadInRangesOfEightMebibytes() throws IOException {
         Path large = fleet.writeFile(64 << 20, 2);
-        ChunkManifest manifest = UploadSource.inspectFile(large).manifest();
+        ChunkManifest manifest = UploadSource.inspectFile(large, _ -> {}).manifest();
         String key = "p/v1/sha256/" + manifest.getArtifact().getDigest().substring(7);
         objects.put(key, Files.readAllBytes(large));
         objects.put(key + ".manifest", manifest.copyEncoded());

@@ -176,7 +176,7 @@ class S3StoreTest {
     void damagedManifestIsRebuiltBeforeItsApproval(boolean hasChecksum) throws IOException {
         Path file = fleet.writeFile(1000, 1);
         ApprovedArtifact artifact = store.pushFile(file);
-        byte[] manifest = UploadSource.inspectFile(file).manifest().copyEncoded();
+        byte[] manifest = UploadSource.inspectFile(file, _ -> {}).manifest().copyEncoded();
         manifest[manifest.length - 1] ^= 1;
         putObject(artifact, ".manifest", manifest);
         if (!hasChecksum) {

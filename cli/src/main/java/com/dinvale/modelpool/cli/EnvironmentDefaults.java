@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli;
 
+import com.dinvale.modelpool.cli.admin.EditCommand;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +37,8 @@ final class EnvironmentDefaults implements IDefaultValueProvider {
                 || option.usageHelp()
                 || option.versionHelp()
                 || isOverridden(option)
-                || selectsZoneToChange(option)) {
+                || selectsZoneToChange(option)
+                || describesModel(option)) {
             return null;
         }
         String name = option.longestName();
@@ -47,6 +49,12 @@ final class EnvironmentDefaults implements IDefaultValueProvider {
             return value.matches("\\d+") ? value : null;
         }
         return selectsAnotherCluster(option) ? null : value;
+    }
+
+    /** {@code MODELPOOL_MEMORY} and {@code MODELPOOL_LABEL} are those of this host's worker, and must not change a model. */
+    private static boolean describesModel(OptionSpec option) {
+        return option.command().userObject() instanceof EditCommand
+                && List.of("--memory", "--label", "--environment", "--runtime").contains(option.longestName());
     }
 
     /** {@code MODELPOOL_ZONE} is the zone of this host, and must not make {@code drain} empty all of it. */

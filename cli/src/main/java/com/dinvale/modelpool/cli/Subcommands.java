@@ -24,6 +24,8 @@ import com.dinvale.modelpool.cli.cluster.CertificatesCommand;
 import com.dinvale.modelpool.cli.cluster.DownCommand;
 import com.dinvale.modelpool.cli.cluster.TrainCommand;
 import com.dinvale.modelpool.cli.cluster.UpCommand;
+import com.dinvale.modelpool.cli.deploy.DeployCommand;
+import com.dinvale.modelpool.cli.deploy.ImportCommand;
 import com.dinvale.modelpool.cli.infer.InferCommand;
 import com.dinvale.modelpool.cli.infer.MeasureCommand;
 import com.dinvale.modelpool.cli.node.ControllerCommand;
@@ -52,6 +54,8 @@ final class Subcommands {
             WorkerCommand.class,
             StoreCommand.class,
             ProxyCommand.class,
+            DeployCommand.class,
+            ImportCommand.class,
             PushCommand.class,
             ArtifactsCommand.class,
             GetCommand.class,

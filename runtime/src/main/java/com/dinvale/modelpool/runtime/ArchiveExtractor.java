@@ -5,19 +5,23 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.format.ArchiveEntry;
+import com.dinvale.modelpool.api.format.ArchiveReader;
+import com.dinvale.modelpool.api.format.ByteSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32;
 
 /**
  * Writes the entries of an archive into a directory. No entry is written through a link or outside the directory. Where the
  * links lead is left to {@link ArchiveLinks#checkLink}, once all exist.
  */
-final class ArchiveExtractor {
+public final class ArchiveExtractor {
     private final Path directory;
     private final byte[] buffer = new byte[64 << 10];
 
@@ -28,6 +32,23 @@ final class ArchiveExtractor {
     ArchiveExtractor(Path directory) {
         this.directory = directory;
         checkedDirectory = directory;
+    }
+
+    /** Unpacks {@code archive} into the empty {@code directory}, and throws if a link leads outside it. */
+    public static void extractArchive(Path archive, Path directory) throws IOException {
+        ArchiveExtractor extractor = new ArchiveExtractor(directory.toRealPath());
+        List<Path> links = new ArrayList<>();
+        ArchiveReader.visitEntries(ByteSource.ofFile(archive), entry -> {
+            if (!extractor.isRepetition(entry)) {
+                extractor.extractEntry(entry);
+            }
+            if (entry.type() == ArchiveEntry.Type.SYMBOLIC_LINK) {
+                links.add(extractor.resolveName(entry.name()));
+            }
+        });
+        for (Path link : links) {
+            ArchiveLinks.checkLink(extractor.directory, link);
+        }
     }
 
     Path resolveName(String name) {

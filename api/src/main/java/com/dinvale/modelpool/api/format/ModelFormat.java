@@ -26,6 +26,11 @@ public enum ModelFormat {
         this.description = description;
     }
 
+    /** Returns the name, from the top of an archive, of the file that has one label per line for the classes of an output. */
+    public static String formatLabelsName(String outputName) {
+        return "labels/" + outputName.replace('/', '_') + ".txt";
+    }
+
     /** Returns the value of {@code runtime} in the pool file. */
     public String getRuntime() {
         return runtime;

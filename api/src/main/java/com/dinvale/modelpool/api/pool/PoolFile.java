@@ -112,7 +112,7 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<Ten
     }
 
     /** Malformed bytes become U+FFFD, which is harmless in a comment and invalid in every key and value. */
-    private static String decodeText(byte[] content) {
+    public static String decodeText(byte[] content) {
         try (YamlUnicodeReader reader = new YamlUnicodeReader(new ByteArrayInputStream(content))) {
             // The first read selects the encoding by the byte order mark.
             int _ = reader.read(new char[0]);

@@ -16,7 +16,6 @@ import com.dinvale.modelpool.artifact.StoredArtifact;
 import com.dinvale.modelpool.artifact.UploadSource;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -30,6 +29,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -107,15 +107,14 @@ public final class S3Store implements ArtifactStore {
     }
 
     @Override
-    public ApprovedArtifact pushFile(Path file) {
-        UploadSource source = UploadSource.inspectFile(file);
+    public ApprovedArtifact pushSource(UploadSource source, LongConsumer progress) {
         String digest = source.manifest().getArtifact().getDigest();
         callServer(() -> {
             retainArtifact(source.manifest().getArtifact());
             // The manifest goes first and is deleted last, so an interrupted operation leaves at most small objects.
             uploader.putObject(
                     layout.getKey(digest, S3Layout.MANIFEST), source.manifest().copyEncoded());
-            uploader.uploadFile(source, layout.getKey(digest, ""));
+            uploader.uploadFile(source, layout.getKey(digest, ""), progress);
             return digest;
         });
         return findArtifact(digest)

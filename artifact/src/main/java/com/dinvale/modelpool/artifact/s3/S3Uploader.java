@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,12 +68,12 @@ final class S3Uploader implements AutoCloseable {
                 () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
     }
 
-    void uploadFile(UploadSource source, String key) {
+    void uploadFile(UploadSource source, String key, LongConsumer progress) {
         int chunkCount = source.manifest().getChunkCount();
         int partChunks =
                 Math.max(MIN_PART_BYTES / source.manifest().getChunkBytes(), Math.ceilDiv(chunkCount, MAX_PART_COUNT));
         if (chunkCount <= partChunks) {
-            sendPart(source, 0, chunkCount, part -> putObject(key, part));
+            sendPart(source, 0, chunkCount, progress, part -> putObject(key, part));
             return;
         }
         String uploadId = client.createMultipartUpload(
@@ -90,6 +91,7 @@ final class S3Uploader implements AutoCloseable {
                                             source,
                                             (number - 1) * partChunks,
                                             Math.min(chunkCount, number * partChunks),
+                                            progress,
                                             part -> client.uploadPart(
                                                             request -> request.bucket(bucket)
                                                                     .key(key)
@@ -169,7 +171,8 @@ final class S3Uploader implements AutoCloseable {
     }
 
     /** Passes chunks {@code firstIndex} to {@code endIndex} (exclusive) to {@code sender}, and returns its entity tag. */
-    private String sendPart(UploadSource source, int firstIndex, int endIndex, Function<byte[], String> sender) {
+    private String sendPart(
+            UploadSource source, int firstIndex, int endIndex, LongConsumer progress, Function<byte[], String> sender) {
         ChunkManifest manifest = source.manifest();
         long offset = manifest.getChunkOffset(firstIndex);
         partBuffers.acquireUninterruptibly();
@@ -187,7 +190,9 @@ final class S3Uploader implements AutoCloseable {
                     throw new IOException("it changed during the upload");
                 }
             }
-            return sender.apply(part);
+            String entityTag = sender.apply(part);
+            progress.accept(part.length);
+            return entityTag;
         } catch (IOException e) {
             throw new OperationFailedException(
                     "cannot read " + source.file() + ": " + ErrorMessages.describeError(e), e);

@@ -3,8 +3,6 @@ package com.dinvale.modelpool.artifact.store;
 import static com.dinvale.modelpool.artifact.store.StoreHttpClient.readBody;
 
 import com.dinvale.modelpool.api.Address;
-import com.dinvale.modelpool.api.ErrorMessages;
-import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.format.Inspection;
@@ -22,6 +20,7 @@ import com.dinvale.modelpool.transport.TlsCredentials;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
@@ -37,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import javax.net.ssl.SSLContext;
@@ -115,18 +115,21 @@ public final class StoreClient implements ArtifactStore, StoreOperations {
     }
 
     @Override
-    public ApprovedArtifact pushFile(Path file) {
-        return uploadFile(file, UploadSource.inspectFile(file).manifest().getArtifact());
+    public ApprovedArtifact pushSource(UploadSource source, LongConsumer progress) {
+        return uploadFile(source.file(), source.manifest().getArtifact(), progress);
     }
 
     /** Uploads {@code file} without reading it first. The store refuses it unless it has the digest of {@code artifact}. */
-    ApprovedArtifact uploadFile(Path file, ApprovedArtifact artifact) {
-        HttpRequest.BodyPublisher body;
-        try {
-            body = BodyPublishers.ofFile(file);
-        } catch (IOException e) {
-            throw new InvalidInputException("cannot read " + file + ": " + ErrorMessages.describeError(e), e);
-        }
+    ApprovedArtifact uploadFile(Path file, ApprovedArtifact artifact, LongConsumer progress) {
+        HttpRequest.BodyPublisher body = BodyPublishers.fromPublisher(
+                BodyPublishers.ofInputStream(() -> {
+                    try {
+                        return UploadSource.openFile(file, progress);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                }),
+                artifact.getSizeBytes());
         Request request = createArtifactRequest("PUT", "/" + artifact.getDigest())
                 .withBody(body, BULK_REPLY_TIMEOUT.plusSeconds(artifact.getSizeBytes() / MIN_UPLOAD_BYTES_PER_SECOND));
         return ChunkManifest.decodeApproved(readBody(sendRequest(request)), artifact)

@@ -60,7 +60,7 @@ final class StoreGroup implements StoreOperations, AutoCloseable {
                 "a push",
                 majorityCount,
                 store -> store instanceof StoreClient peer
-                        ? peer.uploadFile(local.directory().getContentFile(artifact.getDigest()), artifact)
+                        ? peer.uploadFile(local.directory().getContentFile(artifact.getDigest()), artifact, _ -> {})
                         : artifact);
     }
 

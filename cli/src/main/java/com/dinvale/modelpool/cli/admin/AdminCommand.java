@@ -16,7 +16,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** A command that calls the admin API, and prints the result as text or JSON. */
 public abstract class AdminCommand implements Runnable {
     @Mixin
-    ClusterOptions cluster = new ClusterOptions();
+    protected ClusterOptions cluster = new ClusterOptions();
 
     @Option(names = "--json", description = "Print JSON.")
     protected boolean json;

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
 /** A command that replaces the pool. */
-abstract class ChangeCommand extends AdminCommand {
+public abstract class ChangeCommand extends AdminCommand {
     /** Of a change that keeps meeting a newer revision. */
     static final int MAX_ATTEMPTS = 30;
 
@@ -20,7 +20,7 @@ abstract class ChangeCommand extends AdminCommand {
     private static final int MAX_PRINTED_CHANGES = 50;
 
     @Option(names = "--dry-run", description = "Check the change and show it, without making it.")
-    boolean dryRun;
+    protected boolean dryRun;
 
     /** What a change may do beyond the ordinary, and its line in the history. */
     record ChangeOptions(String summary, boolean prune, boolean reapprove) {}

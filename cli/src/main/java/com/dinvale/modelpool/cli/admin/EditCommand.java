@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** A read-modify-write of one model or of the pool. If another change of it comes in between, it starts again, so that neither is lost. */
-abstract class EditCommand extends ChangeCommand {
+public abstract class EditCommand extends ChangeCommand {
     static final String VERSION_HELP = "A digest, its unique prefix, or a label of the model.";
 
     private static final long MAX_BACKOFF_NANOS = 200_000_000;
@@ -33,13 +35,30 @@ abstract class EditCommand extends ChangeCommand {
             String summary,
             boolean reapprove,
             UnaryOperator<ModelPolicy> edit) {
+        ChangeOptions options = new ChangeOptions(summary, false, reapprove);
+        printChange(
+                repeatWhileStale(() -> name == null
+                        ? editPool(client, null, options, edit)
+                        : editModel(client, name, null, options, edit)),
+                name == null ? "the pool" : name);
+    }
+
+    /** Edits the model with the name of {@code initial}, which takes its place if the pool has none, and returns the reply. */
+    protected final JsonNode editOrCreateModel(
+            AdminClient client,
+            ModelPolicy initial,
+            String summary,
+            boolean reapprove,
+            UnaryOperator<ModelPolicy> edit) {
+        return repeatWhileStale(() ->
+                editModel(client, initial.getName(), initial, new ChangeOptions(summary, false, reapprove), edit));
+    }
+
+    private static JsonNode repeatWhileStale(Supplier<AdminReply> change) {
         for (int attempt = 1; ; attempt++) {
-            ChangeOptions options = new ChangeOptions(summary, false, reapprove);
-            AdminReply reply =
-                    name == null ? editPool(client, null, options, edit) : editModel(client, name, options, edit);
+            AdminReply reply = change.get();
             if (reply.status() != 412 || attempt == MAX_ATTEMPTS) {
-                printChange(reply.requireSuccess(), name == null ? "the pool" : name);
-                return;
+                return reply.requireSuccess();
             }
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_BACKOFF_NANOS));
         }
@@ -66,9 +85,16 @@ abstract class EditCommand extends ChangeCommand {
     }
 
     private AdminReply editModel(
-            AdminClient client, String name, ChangeOptions options, UnaryOperator<ModelPolicy> edit) {
+            AdminClient client,
+            String name,
+            @Nullable ModelPolicy initial,
+            ChangeOptions options,
+            UnaryOperator<ModelPolicy> edit) {
         String path = "/v1/pool/models/" + encodeUriPart(name);
         AdminReply reply = client.sendRequest("GET", path, null);
+        if (reply.status() == 404 && initial != null) {
+            return sendChange(client, path, ModelEntry.formatJson(edit.apply(initial)), OptionalLong.of(0), options);
+        }
         if (reply.status() == 404) {
             // During a rolling upgrade, a leader of 0.4.0 has the model, but not the path.
             return editPool(client, name, options, edit);
@@ -80,16 +106,25 @@ abstract class EditCommand extends ChangeCommand {
         return sendChange(client, path, ModelEntry.formatJson(after), OptionalLong.of(revision), options);
     }
 
-    static ModelPolicy fetchModel(AdminClient client, String name) {
+    protected static @Nullable ModelPolicy findModel(AdminClient client, String name) {
         AdminReply reply = client.sendRequest("GET", "/v1/pool/models/" + encodeUriPart(name), null);
         if (reply.status() == 404) {
-            return GetCommand.fetchPool(client).models().stream()
-                    .filter(model -> model.getName().equals(name))
-                    .findFirst()
-                    .orElseThrow(() -> new InvalidInputException("the pool has no model '" + name + "'"));
+            return null;
         }
         reply.requireSuccess();
         return ModelEntry.parseJson(name, reply.body().getBytes(UTF_8));
+    }
+
+    protected static ModelPolicy fetchModel(AdminClient client, String name) {
+        ModelPolicy model = findModel(client, name);
+        if (model == null) {
+            throw new InvalidInputException("the pool has no model '" + name + "'");
+        }
+        return model;
+    }
+
+    protected static int countRevocations(AdminClient client, String name) {
+        return VersionLookup.listRevokedDigests(client, name).size();
     }
 
     /** Returns the digest that {@code text} names, which may be one that the model {@code name} has yet to approve. */

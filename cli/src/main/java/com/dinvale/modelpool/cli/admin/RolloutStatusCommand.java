@@ -9,9 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,8 +23,6 @@ import tools.jackson.databind.node.ObjectNode;
         description =
                 "Show the rollout's phase, and the replicas, results, errors and latency of each digest. Exits with 1 if it has halted or failed.")
 final class RolloutStatusCommand extends AdminCommand {
-    private static final Duration POLL_PERIOD = Duration.ofMillis(250);
-
     @Parameters(paramLabel = "MODEL")
     String name = "";
 
@@ -41,60 +37,17 @@ final class RolloutStatusCommand extends AdminCommand {
 
     @Override
     protected void runCommand(AdminClient client) {
-        long startNanos = System.nanoTime();
-        String path = "/v1/models/" + encodeUriPart(name);
-        JsonNode model = client.getJson(path);
-        while (wait
-                && !isServing(model)
-                && findFailure(model) == null
-                && System.nanoTime() - startNanos < timeout.toNanos()) {
-            if (model.at("/rollout/phase").asString().equals("unloaded")) {
-                client.sendRequest("POST", path + "/load", "{}").requireSuccess();
-            }
-            LockSupport.parkNanos(POLL_PERIOD.toNanos());
-            model = client.getJson(path);
-        }
-        printProgress(model, countReplicas(client));
-        String failure = findFailure(model);
+        RolloutProgress progress = RolloutProgress.pollProgress(
+                client, name, timeout, state -> !wait || state.isServing() || state.findFailure(true) != null);
+        printProgress(progress, countReplicas(client));
+        String failure = progress.findFailure(wait);
         if (failure != null) {
             throw new OperationFailedException(failure);
         }
-        if (wait && !isServing(model)) {
+        if (wait && !progress.isServing()) {
             throw new OperationFailedException("the rollout is not complete after " + timeout.toSeconds()
                     + " s; see 'modelpool describe " + name + "'");
         }
-    }
-
-    private static boolean isServing(JsonNode model) {
-        JsonNode canary = model.path("canary");
-        return model.at("/rollout/phase").asString().equals("complete")
-                && (!canary.isObject()
-                        || model.path("digests")
-                                .valueStream()
-                                .anyMatch(digest -> digest.path("digest").equals(canary.path("digest"))
-                                        && digest.path("ready").asInt() > 0));
-    }
-
-    private @Nullable String findFailure(JsonNode model) {
-        String reason = getText(model, "/rollout/reason");
-        return switch (getText(model, "/rollout/phase")) {
-            case "failed" -> "the model does not serve: " + reason;
-            case "halted" ->
-                "the rollout has halted, and the previous version serves: " + reason
-                        + "; take the change back with 'modelpool rollout undo'";
-            // The stable version has yet to load, so --wait goes on until the rollout has halted or recovered.
-            case "rolling_back" -> wait ? null : "the rollout is rolling back: " + reason;
-            default ->
-                getText(model, "/canary/phase").equals("halted")
-                        ? "the canary has halted, and gets no requests: " + getText(model, "/canary/reason")
-                                + "; see 'modelpool rollout abort'"
-                        : null;
-        };
-    }
-
-    /** A reason quotes a model's error message, which must not control the terminal. */
-    private static String getText(JsonNode model, String pointer) {
-        return model.at(pointer).asString("").replaceAll("\\p{Cc}", " ");
     }
 
     /** Returns the count of each state, by digest. */
@@ -112,14 +65,15 @@ final class RolloutStatusCommand extends AdminCommand {
         return counts;
     }
 
-    private void printProgress(JsonNode model, Map<String, Map<String, Integer>> replicaCounts) {
+    private void printProgress(RolloutProgress progress, Map<String, Map<String, Integer>> replicaCounts) {
+        JsonNode model = progress.model();
         List<String> lines = new ArrayList<>();
-        lines.add(name + ": " + getText(model, "/rollout/phase") + ", active digest "
-                + getText(model, "/rollout/active_digest") + formatBlock(model, "/rollout"));
+        lines.add(name + ": " + progress.getText("/rollout/phase") + ", active digest "
+                + progress.getText("/rollout/active_digest") + formatBlock(progress, "/rollout"));
         if (model.path("canary").isObject()) {
-            lines.add("canary: " + getText(model, "/canary/phase") + " at "
+            lines.add("canary: " + progress.getText("/canary/phase") + " at "
                     + ModelSchema.formatNumber(model.at("/canary/percent").asDouble()) + "%, digest "
-                    + getText(model, "/canary/digest") + formatBlock(model, "/canary"));
+                    + progress.getText("/canary/digest") + formatBlock(progress, "/canary"));
         }
         for (JsonNode digest : model.path("digests")) {
             List<String> parts = new ArrayList<>();
@@ -150,12 +104,12 @@ final class RolloutStatusCommand extends AdminCommand {
         printResult(result, String.join("\n", lines));
     }
 
-    private static String formatBlock(JsonNode model, String pointer) {
-        String reason = getText(model, pointer + "/reason");
-        if (model.at(pointer + "/blocked").asBoolean()) {
+    private static String formatBlock(RolloutProgress progress, String pointer) {
+        String reason = progress.getText(pointer + "/reason");
+        if (progress.model().at(pointer + "/blocked").asBoolean()) {
             return "; blocked: " + reason;
         }
-        return reason.isEmpty() || List.of("halted", "failed").contains(getText(model, pointer + "/phase"))
+        return reason.isEmpty() || List.of("halted", "failed").contains(progress.getText(pointer + "/phase"))
                 ? ""
                 : "; waiting: " + reason;
     }

@@ -56,7 +56,7 @@ final class VersionLookup {
                                 + ModelVersions.describeVersions(models.getFirst()));
     }
 
-    private static List<String> listRevokedDigests(AdminClient client, @Nullable String name) {
+    static List<String> listRevokedDigests(AdminClient client, @Nullable String name) {
         return client.getJson("/v1/revocations")
                 .path("revocations")
                 .valueStream()

@@ -112,13 +112,19 @@ public final class UpCommand implements Runnable {
     @Option(names = "--tls", description = "Create certificates under DIR/tls, and use TLS everywhere.")
     boolean tls;
 
-    @Option(names = PROCESS_RUNTIME_OPTION, description = "Let the workers run models' own programs.")
+    @Option(
+            names = PROCESS_RUNTIME_OPTION,
+            description =
+                    "Let the workers run Python models and programs (default: true, because only the holder of the admin token can add one).")
     @Nullable
     Boolean allowProcessRuntime;
 
     @Override
     public void run() {
         ClusterManifest previous = ClusterManifest.existsIn(directory) ? ClusterManifest.readFrom(directory) : null;
+        if (previous == null && allowProcessRuntime == null) {
+            allowProcessRuntime = true;
+        }
         ClusterSpec spec = createSpec(
                 previous == null
                         ? ClusterSpec.createSmall(

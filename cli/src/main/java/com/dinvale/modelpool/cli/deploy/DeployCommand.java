@@ -1,0 +1,123 @@
+package com.dinvale.modelpool.cli.deploy;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.format.FormatDetector;
+import com.dinvale.modelpool.api.format.Inspection;
+import com.dinvale.modelpool.api.format.ModelFormat;
+import com.dinvale.modelpool.api.pool.ModelVersions;
+import com.dinvale.modelpool.artifact.ArtifactStore;
+import com.dinvale.modelpool.client.admin.AdminClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Deploys one model from a file, a directory or an archive. */
+@Command(
+        name = "deploy",
+        description = {
+            "Push a model, add it to the pool or roll it out as a new version, and wait until it serves.",
+            "Other models, and the settings that no option names, stay as they are."
+        })
+public final class DeployCommand extends DeploymentCommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The model's name in requests.")
+    String name = "";
+
+    @Parameters(
+            index = "1",
+            paramLabel = "PATH",
+            description =
+                    "A file, a directory, or a ZIP or tar.gz archive: ONNX, MLflow, scikit-learn, XGBoost, LightGBM, TorchScript, a model.py, one Triton model, or a program.")
+    Path path = Path.of("");
+
+    @Option(names = "--label", description = "The version's name in requests and commands (default: the next number).")
+    @Nullable
+    String label;
+
+    @Option(names = "--runtime", description = "onnx, python, process or synthetic, if PATH has models for several.")
+    @Nullable
+    String runtime;
+
+    @Option(
+            names = "--max-batch-size",
+            paramLabel = "N",
+            description = "Declare that rows are independent, so that up to N requests may be joined; 0 ends that.")
+    @Nullable
+    Integer maxBatchSize;
+
+    @Override
+    protected void runCommand(AdminClient client) {
+        checkName(name);
+        if (label != null) {
+            ModelVersions.checkLabel("--label is", label);
+        }
+        ObjectNode report = JsonNodeFactory.instance.objectNode();
+        try {
+            Deployment deployment = createDeployment(workspace.unwrapArchive(path));
+            ModelFormat format = deployment.versions().getFirst().format();
+            if (environment != null && !format.getRuntime().equals("python")) {
+                throw new InvalidInputException(
+                        "--environment is for Python models, but " + path + " is " + format.getDescription());
+            }
+            try (ArtifactStore store = openStore()) {
+                deployModel(client, store, deployment, report);
+            }
+        } catch (IOException e) {
+            throw createReadError(e);
+        }
+        if (json) {
+            printResult(report, "");
+        }
+    }
+
+    private Deployment createDeployment(Path source) throws IOException {
+        if (TritonModel.isModel(source) && !TritonModel.listVersions(source).isEmpty()) {
+            Deployment model = TritonModel.convertModel(name, source, workspace);
+            List<Deployment.Version> versions = new ArrayList<>(model.versions());
+            Deployment.Version active = versions.getFirst();
+            versions.set(0, label == null ? active : new Deployment.Version(active.file(), active.format(), label));
+            return new Deployment(
+                    name,
+                    versions,
+                    maxBatchSize != null ? maxBatchSize : model.maxBatchSize(),
+                    model.environment(),
+                    model.notes());
+        }
+        Inspection inspection = FormatDetector.inspectPath(source);
+        String selectedRuntime = runtime == null ? null : runtime.toLowerCase(Locale.ROOT);
+        String problem = inspection.findProblem(selectedRuntime);
+        boolean directory = Files.isDirectory(source);
+        for (Path child : directory ? Workspace.listChildren(source) : List.<Path>of()) {
+            if (Files.exists(child.resolve(TritonConfig.FILE_NAME)) && selectedRuntime == null) {
+                problem =
+                        "a Triton repository; run 'modelpool import' for all of its models, or deploy the directory of one";
+            }
+        }
+        if (problem != null) {
+            throw new InvalidInputException(path + " is " + problem);
+        }
+        ZipPacker packer = new ZipPacker();
+        if (directory) {
+            packer.addPath("", source);
+        }
+        Deployment.Version version = new Deployment.Version(
+                directory ? workspace.packFiles(packer) : source,
+                inspection.selectModel(selectedRuntime).format(),
+                label);
+        List<String> skipped = packer.getSkippedNames().stream().sorted().toList();
+        return new Deployment(
+                name,
+                List.of(version),
+                maxBatchSize,
+                null,
+                skipped.isEmpty() ? List.of() : List.of("left out " + String.join(", ", skipped)));
+    }
+}

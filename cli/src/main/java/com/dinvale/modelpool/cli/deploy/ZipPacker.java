@@ -1,0 +1,132 @@
+package com.dinvale.modelpool.cli.deploy;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.launcher.ClusterManifest;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.FileSystemLoopException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.zip.CRC32;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+
+/**
+ * Packs files into a ZIP archive whose digest depends only on their names and contents. Nothing is compressed: weights shrink
+ * by a few percent, at a thirtieth of the speed.
+ */
+final class ZipPacker {
+    private static final LocalDateTime ENTRY_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
+    private static final Set<String> GENERATED_NAMES = Set.of("__pycache__", "__MACOSX", ".DS_Store", ".git");
+
+    private final Map<String, Path> pathsByName = new TreeMap<>();
+    private final List<String> skippedNames = new ArrayList<>();
+    private final byte[] buffer = new byte[256 << 10];
+
+    /** Adds a file, or a directory with its contents, as {@code name}, which is empty for the top. Links are followed. */
+    void addPath(String name, Path root) throws IOException {
+        Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
+                return addEntry(directory, "/") ? FileVisitResult.CONTINUE : FileVisitResult.SKIP_SUBTREE;
+            }
+
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                if (addEntry(file, "") && !attributes.isRegularFile()) {
+                    throw new InvalidInputException(file
+                            + (attributes.isSymbolicLink() ? " is a link without a target" : " is not a regular file"));
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException error) throws IOException {
+                if (error instanceof FileSystemLoopException) {
+                    throw new InvalidInputException(
+                            file + " is a link to a directory that holds it; deploy an archive that keeps the links",
+                            error);
+                }
+                throw error;
+            }
+
+            private boolean addEntry(Path path, String suffix) {
+                String entryName = Path.of(name).resolve(root.relativize(path)).toString();
+                String fileName = String.valueOf(path.getFileName());
+                if (!path.equals(root) && GENERATED_NAMES.contains(fileName)) {
+                    return false;
+                }
+                // These hold secrets and tools, such as .env, .venv or a local cluster's admin token.
+                if (!path.equals(root)
+                        && ((root.equals(path.getParent()) && fileName.startsWith("."))
+                                || (!suffix.isEmpty() && ClusterManifest.existsIn(path)))) {
+                    skippedNames.add(entryName);
+                    return false;
+                }
+                if (!entryName.isEmpty()) {
+                    pathsByName.put(entryName + suffix, path);
+                }
+                return true;
+            }
+        });
+    }
+
+    boolean isEmpty() {
+        return pathsByName.isEmpty();
+    }
+
+    /** Returns the hidden entries at the top, and the directories of local clusters, which are left out. */
+    List<String> getSkippedNames() {
+        return skippedNames;
+    }
+
+    void writeArchive(Path archive) throws IOException {
+        long totalBytes = 0;
+        for (Map.Entry<String, Path> file : pathsByName.entrySet()) {
+            totalBytes += file.getKey().endsWith("/") ? 0 : Files.size(file.getValue());
+        }
+        try (ProgressBar progress = new ProgressBar("Packing", totalBytes);
+                ZipOutputStream zip =
+                        new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(archive), buffer.length))) {
+            for (Map.Entry<String, Path> file : pathsByName.entrySet()) {
+                boolean directory = file.getKey().endsWith("/");
+                CRC32 checksum = new CRC32();
+                ZipEntry entry = new ZipEntry(file.getKey());
+                entry.setMethod(ZipEntry.STORED);
+                entry.setTimeLocal(ENTRY_TIME);
+                entry.setSize(
+                        directory ? 0 : copyFile(file.getValue(), OutputStream.nullOutputStream(), checksum, _ -> {}));
+                entry.setCrc(checksum.getValue());
+                zip.putNextEntry(entry);
+                if (!directory) {
+                    copyFile(file.getValue(), zip, new CRC32(), progress);
+                }
+            }
+        }
+    }
+
+    private long copyFile(Path file, OutputStream output, CRC32 checksum, LongConsumer progress) throws IOException {
+        long sizeBytes = 0;
+        try (InputStream input = Files.newInputStream(file)) {
+            for (int byteCount; (byteCount = input.read(buffer)) >= 0; sizeBytes += byteCount) {
+                checksum.update(buffer, 0, byteCount);
+                output.write(buffer, 0, byteCount);
+                progress.accept(byteCount);
+            }
+        }
+        return sizeBytes;
+    }
+}
