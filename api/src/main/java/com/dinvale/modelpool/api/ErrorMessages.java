@@ -10,6 +10,17 @@ import javax.net.ssl.SSLHandshakeException;
 public final class ErrorMessages {
     private ErrorMessages() {}
 
+    /** Cuts the middle out of a long message, because a traceback has its cause at the end. */
+    public static String abbreviateMessage(String message, int maxLength) {
+        String gap = " ... ";
+        int headLength = (maxLength - gap.length()) / 2;
+        return message.length() <= maxLength
+                ? message
+                : message.substring(0, headLength)
+                        + gap
+                        + message.substring(message.length() - (maxLength - gap.length() - headLength));
+    }
+
     public static String describeError(Throwable error) {
         String message = error.getMessage();
         Throwable cause = error.getCause();

@@ -38,6 +38,7 @@ import com.dinvale.modelpool.cli.simulate.SimulateCommand;
 import com.dinvale.modelpool.cli.status.DescribeCommand;
 import com.dinvale.modelpool.cli.status.DrainCommand;
 import com.dinvale.modelpool.cli.status.EventsCommand;
+import com.dinvale.modelpool.cli.status.LogsCommand;
 import com.dinvale.modelpool.cli.status.StatusCommand;
 import com.dinvale.modelpool.cli.status.UncordonCommand;
 import com.dinvale.modelpool.cli.status.WorkersCommand;
@@ -75,6 +76,7 @@ final class Subcommands {
             StatusCommand.class,
             DescribeCommand.class,
             EventsCommand.class,
+            LogsCommand.class,
             DrainCommand.class,
             UncordonCommand.class,
             WorkersCommand.class,

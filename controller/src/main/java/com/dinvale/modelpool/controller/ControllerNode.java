@@ -192,10 +192,11 @@ public final class ControllerNode implements RunningNode {
         next.startServices(
                 new FenceService(next),
                 store == null
-                        ? List.of(placement, history)
+                        ? List.of(placement, history, placement.createLogService())
                         : List.of(
                                 placement,
                                 history,
+                                placement.createLogService(),
                                 new StoreMaintenance(
                                         store,
                                         member.getRegistrationId(),

@@ -174,7 +174,7 @@ final class ModelChannel implements AutoCloseable {
     }
 
     static byte[] encodeText(String text) {
-        return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)).getBytes(UTF_8);
+        return ErrorMessages.abbreviateMessage(text, MAX_TEXT_LENGTH).getBytes(UTF_8);
     }
 
     void sendFrame(byte kind, byte[] body) throws IOException {

@@ -84,6 +84,11 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
             }
 
             @Override
+            public String getDigest() {
+                return artifact.getDigest();
+            }
+
+            @Override
             public long getSizeBytes() {
                 return artifact.getSizeBytes();
             }

@@ -320,6 +320,9 @@ public final class WorkerNode implements RunningNode {
                     processes.setMachineWorkerCount(message.getAssignment().getMachineWorkerCount());
                     core.applyAssignment(message.getAssignment());
                 }
+                case LOG_REQUEST ->
+                    sendToLeader(NodeMessage.newBuilder()
+                            .setLogReply(processes.getLogs().answerRequest(message.getLogRequest())));
                 case TRACKER -> artifacts.onTrackerReply(message.getTracker());
                 default -> {}
             }

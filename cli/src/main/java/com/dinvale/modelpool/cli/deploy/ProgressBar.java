@@ -15,6 +15,7 @@ final class ProgressBar implements LongConsumer, AutoCloseable {
     private long printedNanos = startNanos;
     private long doneBytes;
 
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again if there is no terminal.
     ProgressBar(String title, long totalBytes) {
         this.title = title;
         this.totalBytes = Math.max(1, totalBytes);

@@ -55,8 +55,8 @@ final class TritonModel {
     }
 
     /** Returns the directory of each version, the highest first. Triton ignores a number with a leading zero. */
-    static TreeMap<Long, Path> listVersions(Path directory) throws IOException {
-        TreeMap<Long, Path> versions = new TreeMap<>(Comparator.reverseOrder());
+    static Map<Long, Path> listVersions(Path directory) throws IOException {
+        Map<Long, Path> versions = new TreeMap<>(Comparator.reverseOrder());
         for (Path child : Workspace.listChildren(directory)) {
             String text = String.valueOf(child.getFileName());
             if (Files.isDirectory(child) && text.matches("0|[1-9]\\d{0,17}")) {

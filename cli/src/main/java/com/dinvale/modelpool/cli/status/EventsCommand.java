@@ -83,12 +83,15 @@ public final class EventsCommand extends AdminCommand {
         return reply.path("cursor").asString();
     }
 
-    private static String formatParameter(String name, @Nullable String value) {
+    static String formatParameter(String name, @Nullable String value) {
         return value == null ? "" : "&" + name + "=" + encodeUriPart(value);
     }
 
+    static String abbreviateDigest(String digest) {
+        return digest.substring(0, Math.min(digest.length(), SHORT_DIGEST_LENGTH));
+    }
+
     private static String formatEvent(JsonNode event) {
-        String digest = event.path("digest").asString();
         return removeControls(Stream.of(
                         "%-24s %-8s"
                                 .formatted(
@@ -96,7 +99,7 @@ public final class EventsCommand extends AdminCommand {
                                         event.path("kind").asString()),
                         event.path("worker").asString(),
                         event.path("model").asString(),
-                        digest.substring(0, Math.min(digest.length(), SHORT_DIGEST_LENGTH)),
+                        abbreviateDigest(event.path("digest").asString()),
                         event.path("class").asString(),
                         event.path("cause").asString(),
                         event.path("message").asString())

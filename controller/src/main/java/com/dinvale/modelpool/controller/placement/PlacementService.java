@@ -94,6 +94,15 @@ public final class PlacementService implements LeaderService {
         return planner.createInspector().listHolders(digest);
     }
 
+    public LogService createLogService() {
+        return new LogService(
+                context,
+                planner::getEvents,
+                name -> createInspector().listReplicasOfModel(name, Integer.MAX_VALUE).stream()
+                        .map(ClusterInspector.ReplicaView::worker)
+                        .toList());
+    }
+
     public ClusterInspector createInspector() {
         return planner.createInspector();
     }

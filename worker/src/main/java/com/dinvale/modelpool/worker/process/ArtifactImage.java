@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The verified file from which one model process loads. */
 public interface ArtifactImage {
+    /** Is empty for a file that is not from the store, as in a training run. */
+    default String getDigest() {
+        return "";
+    }
+
     /** Called once, when the replica's memory is reserved. The future completes on the worker's loop. */
     CompletableFuture<VerifiedImage> loadImage();
 

@@ -67,6 +67,8 @@ final class ChildProcess {
     /** Has no name while the process is a spare, or if it is shared. */
     private volatile ModelPolicy model = ModelPolicy.getDefaultInstance();
 
+    private volatile String logDigest = "";
+    private volatile long logPid;
     private Runnable spawnListener = () -> {};
     private ExitListener exitListener = (_, _, _) -> {};
     private @Nullable Process process;
@@ -112,11 +114,8 @@ final class ChildProcess {
         context.launcher().execute(() -> {
             Process child;
             try {
-                child = context.command()
-                        .createBuilder(kind, launchId, spare)
-                        .redirectOutput(context.log().getRedirect())
-                        .redirectError(context.log().getRedirect())
-                        .start();
+                child = context.log()
+                        .startProcess(context.command().createBuilder(kind, launchId, spare), this::logLine);
             } catch (IOException | RuntimeException | OutOfMemoryError e) {
                 context.loop()
                         .execute(() -> exitListener.onExit(
@@ -126,6 +125,7 @@ final class ChildProcess {
                 return;
             }
             launcherProcess = child;
+            logPid = child.pid();
             context.loop().execute(() -> {
                 process = child;
                 if (killed) {
@@ -137,6 +137,19 @@ final class ChildProcess {
                     .thenRunAsync(() -> removeRemains(child.pid()), context.launcher())
                     .thenRunAsync(() -> reportExit(child.exitValue(), exitListener), context.loop());
         });
+    }
+
+    /** Names the artifact in the lines that the process prints from now on. */
+    void setDigest(String digest) {
+        logDigest = digest;
+    }
+
+    private void logLine(String text) {
+        String name = model.getName();
+        LOG.info("model process{}: {}", name.isEmpty() ? "" : " of " + name, text);
+        if (!name.isEmpty()) {
+            context.modelLogs().addLine(name, logDigest, logPid, text);
+        }
     }
 
     private void removeRemains(long pid) {

@@ -42,4 +42,9 @@ public record EnvironmentImage(ArtifactImage artifact, EnvironmentCache.Environm
     public void freeDiskSpace(long byteCount) {
         artifact.freeDiskSpace(byteCount);
     }
+
+    @Override
+    public String getDigest() {
+        return artifact.getDigest();
+    }
 }

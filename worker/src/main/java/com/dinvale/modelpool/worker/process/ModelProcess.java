@@ -99,6 +99,7 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
         memory = new ReplicaMemory(model, image.getSizeBytes());
         createdNanos = context.loop().getNanos();
         this.child = child;
+        child.setDigest(image.getDigest());
         child.setOwner(model, this::onSpawned, this::onExit);
         progressClock = new ProgressClock(child::sampleScheduler);
         loadTimeout = progressClock.createTimeout(context.loadTimeout().toNanos(), threadId -> true);

@@ -84,6 +84,7 @@ public final class ModelProcesses implements AutoCloseable {
                     command,
                     isolation,
                     new ProcessLog(),
+                    new ModelLogs(),
                     new LoadReservations(availableMemory),
                     loadTimeout,
                     this::updateAffinities);
@@ -106,6 +107,10 @@ public final class ModelProcesses implements AutoCloseable {
         watchdogClock = new PauseAwareClock(loop::getNanos, ProcessLimits.DEFAULT.tickNanos());
         watchdog = loop.scheduleRepeating(
                 ProcessLimits.DEFAULT.tickNanos(), () -> checkProcesses(watchdogClock.takeElapsedNanos()));
+    }
+
+    public ModelLogs getLogs() {
+        return context.modelLogs();
     }
 
     /** Runs one tick of the watchdog, which counts as {@code elapsedNanos}. */

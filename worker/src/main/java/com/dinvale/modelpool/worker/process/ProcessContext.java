@@ -16,6 +16,7 @@ record ProcessContext(
         ModelCommand command,
         CpuIsolation isolation,
         ProcessLog log,
+        ModelLogs modelLogs,
         LoadReservations reservations,
         Duration loadTimeout,
         Runnable affinityUpdater) {}

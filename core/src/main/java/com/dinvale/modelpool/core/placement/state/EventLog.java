@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.placement.state;
 
+import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.Scheduler;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -10,7 +11,7 @@ import java.util.Map;
 /** The most recent events of one term, in a ring buffer. */
 public final class EventLog {
     private static final int CAPACITY = 65_536;
-    private static final int MAX_MESSAGE_LENGTH = 500;
+    private static final int MAX_MESSAGE_LENGTH = 800;
 
     private final Scheduler scheduler;
     private final List<PlacementEvent> ring = new ArrayList<>();
@@ -50,7 +51,7 @@ public final class EventLog {
             String replicaClass,
             String cause,
             String message) {
-        String text = message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));
+        String text = ErrorMessages.abbreviateMessage(message, MAX_MESSAGE_LENGTH);
         PlacementEvent event = new PlacementEvent(
                 lastSequence + 1, scheduler.getNanos(), kind, worker, model, digest, replicaClass, cause, text);
         if (ring.size() < CAPACITY) {
