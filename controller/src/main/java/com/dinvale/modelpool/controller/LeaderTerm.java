@@ -37,7 +37,8 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** This controller's leadership for one Raft term: its writes, reads, sessions and services. Confined to the event loop. */
+/** This controller's leadership for one Raft term: its writes, reads, sessions and services. Confined to the
+ * event loop, except for {@link StateWriter}. */
 final class LeaderTerm implements LeaderContext, StateWriter {
 
     private final String leaderId;
@@ -53,7 +54,7 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     private final Set<Consumer<Throwable>> failureHandlers = new LinkedHashSet<>();
     private Function<Long, CompletableFuture<Void>> fence = _ -> new CompletableFuture<>();
     private Supplier<Optional<String>> gatewayWaitCause = Optional::empty;
-    private ReplicatedState state;
+    private volatile ReplicatedState state;
 
     private boolean closed;
 
@@ -151,6 +152,11 @@ final class LeaderTerm implements LeaderContext, StateWriter {
         return new OperationFailedException(leaderId + " is no longer the leader");
     }
 
+    /** A stage that follows one on the loop runs on the thread that attaches it, if the earlier one has already completed. */
+    private <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> call) {
+        return CompletableFuture.supplyAsync(call, loop).thenCompose(result -> result);
+    }
+
     /** Returns a future that completes on the loop with {@code operation}, or fails when the term ends. */
     private <T> CompletableFuture<T> trackOperation(CompletableFuture<T> operation) {
         if (closed) {
@@ -179,6 +185,9 @@ final class LeaderTerm implements LeaderContext, StateWriter {
 
     @Override
     public CompletableFuture<ReplicatedState> readState() {
+        if (!loop.isCurrentThread()) {
+            return callOnLoop(this::readState);
+        }
         RollbackDetector detector = sessions.getRollbackDetector();
         return trackOperation(detector.awaitFirstCheck())
                 .thenCompose(_ -> readLog())
@@ -192,6 +201,9 @@ final class LeaderTerm implements LeaderContext, StateWriter {
 
     @Override
     public CompletableFuture<ReplicatedState> readVerifiedState() {
+        if (!loop.isCurrentThread()) {
+            return callOnLoop(this::readVerifiedState);
+        }
         RollbackDetector detector = sessions.getRollbackDetector();
         return trackOperation(detector.awaitVerdict())
                 .thenCompose(_ -> readState())
@@ -217,6 +229,9 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     @Override
     public CompletableFuture<ReplicatedState> commitChange(
             Author author, WriteMode mode, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+        if (!loop.isCurrentThread()) {
+            return callOnLoop(() -> commitChange(author, mode, decision));
+        }
         return writes.submitWrite(mode, newest -> {
             author.checkToken(newest);
             StateCommand.Builder command = decision.apply(newest);
@@ -264,6 +279,9 @@ final class LeaderTerm implements LeaderContext, StateWriter {
 
     @Override
     public CompletableFuture<Void> awaitAcknowledgement(long revision) {
+        if (!loop.isCurrentThread()) {
+            return callOnLoop(() -> awaitAcknowledgement(revision));
+        }
         CompletableFuture<Void> fenced = closed ? new CompletableFuture<>() : fence.apply(revision);
         CompletableFuture<Void> acknowledged = trackOperation(fenced);
         Scheduler.Timer timer = loop.schedule(

@@ -9,16 +9,21 @@ import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.controller.admin.Commands;
+import com.dinvale.modelpool.controller.admin.WriteMode;
+import com.dinvale.modelpool.controller.fence.FenceService;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.controller.raft.MemberSupervisor;
 import com.dinvale.modelpool.controller.raft.PeerNetwork;
 import com.dinvale.modelpool.controller.raft.RaftMember;
+import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.google.protobuf.ByteString;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -105,6 +110,27 @@ class LeaderTermTest {
 
         assertThatThrownBy(write::join).hasCauseInstanceOf(Author.RevokedException.class);
         assertThat(member.getState().message().getFencedRevision()).isZero();
+    }
+
+    @Test
+    void acknowledgementThatIsAwaitedOnAnotherThreadReachesTheFenceOnTheLoop() {
+        CompletableFuture<Thread> otherThread = new CompletableFuture<>();
+        LeaderContext context = (LeaderContext) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {LeaderContext.class}, (_, method, arguments) -> {
+                    if (!loop.isCurrentThread()) {
+                        otherThread.complete(Thread.currentThread());
+                    }
+                    return method.invoke(term, arguments);
+                });
+        loop.callAndWait(() -> {
+            term.startServices(new FenceService(context), List.of());
+            return true;
+        });
+
+        term.commitAndAcknowledge(Author.ROOT, WriteMode.PIPELINED, _ -> null).join();
+        term.awaitAcknowledgement(1).join();
+
+        assertThat(otherThread).isNotDone();
     }
 
     private static StateCommand.Builder addToken(String name, ByteString tokenSha256) {

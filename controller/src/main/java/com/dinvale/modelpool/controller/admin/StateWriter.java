@@ -9,7 +9,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The whole replicated state, as the admin routes of one term see it. Confined to the controller's event loop. */
+/** The whole replicated state, as the admin routes of one term see it. Any thread may call it. */
 public interface StateWriter {
     ReplicatedState getState();
 

@@ -101,7 +101,13 @@ class SubsetTest {
         ReplicaTable retained = worker.links.getFirst().connection.deduplicateTable(received);
 
         assertThat(retained).isEqualTo(received);
-        assertThat(retained.getReplicas(0).getDigest()).isSameAs(VirtualPool.DIGEST);
+        assertThat(retained.getReplicas(0).getDigest())
+                .isSameAs(worker.links
+                        .getFirst()
+                        .connection
+                        .deduplicateTable(ReplicaTable.parseFrom(received.toByteArray()))
+                        .getReplicas(0)
+                        .getDigest());
     }
 
     @Test
