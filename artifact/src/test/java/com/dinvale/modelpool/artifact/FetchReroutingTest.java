@@ -116,6 +116,35 @@ class FetchReroutingTest {
                 .forEach(this::assertIntact);
     }
 
+    @Test
+    void smallArtifactsShareAConnectionToTheStore() throws IOException {
+        Worker worker = addWorkerBehindRelay("", TransferScheme.STORE, ThrottledRelay.UNLIMITED);
+
+        for (int seed = 2; seed < 22; seed++) {
+            worker.load(fleet.pushArtifact(100_000, seed));
+        }
+
+        // A stall of a second makes the worker open another.
+        assertThat(relay.countConnections()).isBetween(1, 10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void lostIdleConnectionIsReplacedWithoutAFailure(boolean silent) throws IOException {
+        Worker worker = addWorkerBehindRelay("", TransferScheme.STORE, ThrottledRelay.UNLIMITED);
+        worker.load(fleet.pushArtifact(SIZE, 2));
+        if (silent) {
+            relay.silenceConnections();
+        } else {
+            fleet.stopStore();
+            fleet.startStore();
+        }
+
+        assertIntact(worker.acquire(artifact, Priority.STANDARD));
+
+        assertThat(fleet.sumCounters("source.failures")).isZero();
+    }
+
     /** Ten workers have two readers of the store. */
     @Test
     void stripeOfASlowReaderIsReadByAnother() {

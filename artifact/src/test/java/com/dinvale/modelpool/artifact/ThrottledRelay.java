@@ -15,6 +15,7 @@ final class ThrottledRelay implements AutoCloseable {
 
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
+    private final Queue<Socket> silentSockets = new ConcurrentLinkedQueue<>();
     private final AtomicLong replyBytes = new AtomicLong();
     private volatile int targetPort;
     /** Of each connection's replies; 0 forwards nothing. */
@@ -43,6 +44,11 @@ final class ThrottledRelay implements AutoCloseable {
 
     void setRate(long nextBytesPerSecond) {
         bytesPerSecond = nextBytesPerSecond;
+    }
+
+    /** The connections that are open now discard their bytes, as after the loss of a host. Later ones work. */
+    void silenceConnections() {
+        silentSockets.addAll(sockets);
     }
 
     private void acceptConnections() {
@@ -81,7 +87,7 @@ final class ThrottledRelay implements AutoCloseable {
                 }
                 Thread.sleep(count * 1000L / Math.max(1, rate));
                 replyBytes.addAndGet(throttled ? count : 0);
-                to.getOutputStream().write(buffer, 0, count);
+                to.getOutputStream().write(buffer, 0, silentSockets.contains(to) ? 0 : count);
             }
         } catch (IOException | InterruptedException e) {
             // Either end has closed the connection.

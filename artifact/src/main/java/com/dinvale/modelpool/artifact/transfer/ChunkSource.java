@@ -108,7 +108,11 @@ abstract class ChunkSource {
     final void close() {
         closed = true;
         if (channel != null) {
-            channel.close();
+            releaseChannel(channel);
         }
+    }
+
+    void releaseChannel(Channel connected) {
+        connected.close();
     }
 }

@@ -92,7 +92,7 @@ final class Fetch implements ChunkSource.Listener {
         this.entry = entry;
         scheme = downloader.selectScheme(artifact.getSizeBytes());
         this.callback = callback;
-        sources = new FetchSources(this, downloader, entry, scheme);
+        sources = new FetchSources(this, downloader, entry, artifact.getSizeBytes(), scheme);
         monitor = downloader.createRateMonitor(priority);
     }
 

@@ -19,6 +19,7 @@ final class FetchSources {
     private final ChunkSource.Listener listener;
     private final Downloader downloader;
     private final CacheEntry entry;
+    private final long sizeBytes;
     private final TransferScheme scheme;
     private final List<ChunkSource> sources = new ArrayList<>();
     private @Nullable ChunkManifest manifest;
@@ -27,10 +28,16 @@ final class FetchSources {
     private int stripeCount = 1;
     private boolean stripeAbandoned;
 
-    FetchSources(ChunkSource.Listener listener, Downloader downloader, CacheEntry entry, TransferScheme scheme) {
+    FetchSources(
+            ChunkSource.Listener listener,
+            Downloader downloader,
+            CacheEntry entry,
+            long sizeBytes,
+            TransferScheme scheme) {
         this.listener = listener;
         this.downloader = downloader;
         this.entry = entry;
+        this.sizeBytes = sizeBytes;
         this.scheme = scheme;
     }
 
@@ -75,7 +82,10 @@ final class FetchSources {
         boolean readsManifest =
                 manifestOnly || (manifest == null && open.stream().noneMatch(StoreSource::isReadingManifest));
         List<StoreSource> added = new ArrayList<>();
-        while (open.size() + added.size() < (manifestOnly ? 1 : store.endpoint.getConnectionCount())) {
+        while (open.size() + added.size()
+                < (manifestOnly
+                        ? 1
+                        : Math.clamp(sizeBytes / PeerChannel.BATCH_BYTES, 1, store.endpoint.getConnectionCount()))) {
             added.add(
                     new StoreSource(listener, store, entry.getDigest(), readsManifest && added.isEmpty(), generation));
         }

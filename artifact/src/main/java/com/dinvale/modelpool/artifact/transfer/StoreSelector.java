@@ -24,6 +24,7 @@ final class StoreSelector {
     /** What the worker knows of one store. */
     final class Store {
         final StoreEndpoint endpoint;
+        final IdleConnections idleConnections = new IdleConnections();
         /** Null until the store has sent a manifest. */
         @Nullable
         String zone;

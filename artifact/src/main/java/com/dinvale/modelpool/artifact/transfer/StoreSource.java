@@ -13,12 +13,15 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP connection to the store, with one range request at a time. */
 final class StoreSource extends ChunkSource {
     private static final int MIN_REQUEST_CHUNKS = 2;
     private static final int MAX_ERROR_BYTES = 4096;
+    /** After this long without a reply on a reused connection, a new one finds out whether the store is still there. */
+    private static final long REUSE_TIMEOUT_MILLIS = 1000;
 
     final StoreSelector.Store store;
     private final StoreEndpoint endpoint;
@@ -30,6 +33,12 @@ final class StoreSource extends ChunkSource {
 
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
     private boolean awaitingReply = true;
+    /** The request whose response has not ended; null if there is none. */
+    private @Nullable FullHttpRequest openRequest;
+    /** The connection comes from an earlier fetch, and nothing has arrived on it since. */
+    private boolean unconfirmed;
+
+    private boolean keepAlive = true;
     private long receivedBytes;
     private int nextIndex;
     private int endIndex;
@@ -47,6 +56,32 @@ final class StoreSource extends ChunkSource {
     }
 
     void connect() {
+        Channel idle = store.idleConnections.takeChannel();
+        if (idle == null) {
+            openConnection();
+            return;
+        }
+        unconfirmed = true;
+        channel = idle;
+        idle.pipeline().addLast(new ResponseHandler());
+        // As with a new connection, the listener is not called during the call.
+        idle.eventLoop().execute(() -> {
+            if (!isClosed() && idle.equals(channel)) {
+                onConnected(idle);
+            }
+        });
+    }
+
+    /** Repeats the open request on a new connection, because the store may have closed or lost the reused one. */
+    private void replaceConnection(Channel reused) {
+        unconfirmed = false;
+        channel = null;
+        awaitingReply = true;
+        reused.close();
+        openConnection();
+    }
+
+    private void openConnection() {
         watchConnection(endpoint.connect(
                 contentUrl,
                 opened -> opened.pipeline()
@@ -57,7 +92,9 @@ final class StoreSource extends ChunkSource {
 
     @Override
     void onConnected(Channel connected) {
-        if (manifestUrl != null) {
+        if (openRequest != null) {
+            connected.writeAndFlush(openRequest);
+        } else if (manifestUrl != null) {
             sendRequest(manifestUrl, null);
         } else {
             awaitingReply = false;
@@ -74,9 +111,41 @@ final class StoreSource extends ChunkSource {
             request.headers().set(HttpHeaderNames.RANGE, range);
         }
         awaitingReply = true;
-        if (channel != null) {
-            channel.writeAndFlush(request);
+        openRequest = request;
+        Channel connected = channel;
+        if (connected == null) {
+            return;
         }
+        if (unconfirmed) {
+            connected
+                    .eventLoop()
+                    .schedule(
+                            () -> {
+                                if (unconfirmed && !isClosed()) {
+                                    replaceConnection(connected);
+                                }
+                            },
+                            REUSE_TIMEOUT_MILLIS,
+                            TimeUnit.MILLISECONDS);
+        }
+        connected.writeAndFlush(request);
+    }
+
+    @Override
+    void releaseChannel(Channel connected) {
+        if (openRequest != null || !keepAlive) {
+            connected.close();
+            return;
+        }
+        // The handler may be on the stack.
+        connected.eventLoop().execute(() -> {
+            if (connected.isActive()) {
+                connected.pipeline().remove(ResponseHandler.class);
+                buffer.release();
+                buffer = Unpooled.EMPTY_BUFFER;
+                store.idleConnections.offerChannel(connected);
+            }
+        });
     }
 
     @Override
@@ -127,7 +196,11 @@ final class StoreSource extends ChunkSource {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+            if (!context.channel().equals(channel)) {
+                return;
+            }
             silentNanos = 0;
+            unconfirmed = false;
             if (part.decoderResult().isFailure()) {
                 reportFailure(
                         "malformed HTTP response: "
@@ -141,6 +214,9 @@ final class StoreSource extends ChunkSource {
                     reportError(errorStatus);
                 }
             } else if (part instanceof HttpContent content && !isClosed()) {
+                if (part instanceof LastHttpContent) {
+                    openRequest = null;
+                }
                 receivedBytes += content.content().readableBytes();
                 readContent(context, content.content());
                 if (part instanceof LastHttpContent && !isClosed()) {
@@ -151,6 +227,7 @@ final class StoreSource extends ChunkSource {
 
         private void checkResponse(HttpResponse response) {
             int status = response.status().code();
+            keepAlive = HttpUtil.isKeepAlive(response);
             long expectedBytes =
                     manifest == null ? 0 : manifest.getChunkOffset(endIndex) - manifest.getChunkOffset(nextIndex);
             if (status != 200 && status != 206) {
@@ -213,13 +290,27 @@ final class StoreSource extends ChunkSource {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            reportFailure(cause.toString(), false);
+            handleLoss(context.channel(), cause.toString());
         }
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            releaseBuffer();
-            reportFailure("the connection closed", false);
+            if (context.channel().equals(channel)) {
+                releaseBuffer();
+            }
+            handleLoss(context.channel(), "the connection closed");
+        }
+
+        private void handleLoss(Channel lost, String cause) {
+            if (!lost.equals(channel) || isClosed()) {
+                return;
+            }
+            if (unconfirmed) {
+                replaceConnection(lost);
+            } else {
+                keepAlive = false;
+                reportFailure(cause, false);
+            }
         }
     }
 }
