@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.simulator;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.ReplicaListing;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.DesiredReplica;
@@ -30,6 +31,7 @@ final class PinnedReplicaChecker {
     private static final long FAILURE_EXPIRY_SECONDS =
             PlacementThresholds.LOADS.failureExpiryNanos() / PlacementThresholds.SECOND;
 
+    private final Map<String, ReplicaListing> listingsByWorker = new HashMap<>();
     private final Map<String, List<ReplicaStatus>> replicasByWorker = new HashMap<>();
 
     /** The changes on each worker's present link that no report reflects yet. */
@@ -63,7 +65,9 @@ final class PinnedReplicaChecker {
     }
 
     void recordReport(String workerId, WorkerReport report, long term) {
-        replicasByWorker.put(workerId, report.getReplicasList());
+        ReplicaListing listing = listingsByWorker.computeIfAbsent(workerId, _ -> new ReplicaListing());
+        listing.applyReport(report);
+        replicasByWorker.put(workerId, listing.listAllReplicas());
         uncertainEvictions.remove(workerId);
         if (report.getAssignmentTerm() == term
                 && report.getAssignmentSequence() >= getPendingChanges(workerId).lastSequence) {

@@ -46,9 +46,12 @@ final class GatewaySession implements LinkListener<GatewayMessage, WorkerMessage
         session = endpoint.openSession(new GatewayOutput<>() {
             @Override
             public void send(WorkerMessage message, @Nullable ByteBuf payload) {
-                if (mainLink || !message.hasReplicaTable()) {
-                    link.send(message, payload != null ? payload : Unpooled.EMPTY_BUFFER);
-                }
+                link.send(message, payload != null ? payload : Unpooled.EMPTY_BUFFER);
+            }
+
+            @Override
+            public boolean carriesTables() {
+                return mainLink;
             }
 
             @Override

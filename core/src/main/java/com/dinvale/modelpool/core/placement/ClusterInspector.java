@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.placement;
 
+import com.dinvale.modelpool.api.ReplicaListing;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
@@ -89,7 +90,7 @@ public final class ClusterInspector {
     public List<WorkerView> listWorkers() {
         return state.getOccupancies().stream()
                 .filter(occupancy -> occupancy.getWorker().isLost()
-                        || occupancy.getWorker().findLastReport() != null
+                        || occupancy.getWorker().findReportedReplicas() != null
                         || !occupancy.getReplicas().isEmpty())
                 .map(ClusterInspector::describeWorker)
                 .toList();
@@ -154,16 +155,15 @@ public final class ClusterInspector {
      */
     public boolean isVacated(String workerId) {
         Occupancy occupancy = Objects.requireNonNull(state.findOccupancy(workerId));
-        WorkerReport report = occupancy.getWorker().findLastReport();
+        ReplicaListing report = occupancy.getWorker().findReportedReplicas();
         if (!occupancy.getWorker().isLost()) {
             return report != null
-                    && report.getReplicasCount() == 0
+                    && report.getModels().isEmpty()
                     && occupancy.getReplicas().isEmpty();
         }
         return state.getModels().stream()
                 .filter(model -> report == null
-                        || report.getReplicasList().stream()
-                                .anyMatch(status -> status.getModel().equals(model.getName())))
+                        || report.getModels().contains(model.getName()))
                 .allMatch(model -> state.isReserveSatisfied(model, replica -> replica.isEstablished(state.getNanos()))
                         && (model.getSlots().getBusySlots() == 0
                                 || state.countReplicas(model, Replica::isServing) > 0));
@@ -307,8 +307,8 @@ public final class ClusterInspector {
                     .build());
         }
         // Until its first report, a worker's replicas are unknown rather than absent.
-        WorkerReport report = worker.isLost() ? null : worker.findLastReport();
-        for (ReplicaStatus status : report == null ? List.<ReplicaStatus>of() : report.getReplicasList()) {
+        ReplicaListing report = worker.isLost() ? null : worker.findReportedReplicas();
+        for (ReplicaStatus status : report == null ? List.<ReplicaStatus>of() : report.listAllReplicas()) {
             if (occupancy.findByVersion(status.getModel(), RolloutRecords.getVersion(status)) == null) {
                 replicas.add(status.toBuilder().setState(ReplicaState.DRAINING).build());
             }

@@ -6,6 +6,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WOR
 
 import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.ReplicaListing;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.BlockedModels;
@@ -332,12 +333,12 @@ public final class Planner {
 
     private static boolean isSettled(Occupancy occupancy) {
         WorkerState worker = occupancy.getWorker();
-        WorkerReport report = worker.findLastReport();
+        ReplicaListing reported = worker.findReportedReplicas();
         return worker.isLost()
-                || (report != null
+                || (reported != null
                         && !worker.isAwaitingReport()
                         && !worker.isLinkMissing()
-                        && report.getReplicasList().stream()
+                        && reported.listAllReplicas().stream()
                                 .allMatch(replica -> replica.getState() == ReplicaState.READY));
     }
 

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.policy;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.ReplicaListing;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -28,6 +29,7 @@ public final class ExcerptFeed {
     private final Deque<List<String>> prefetchedModels = new ArrayDeque<>();
     private final Set<String> modelNames = new LinkedHashSet<>();
     private final boolean sendsDifferences;
+    private final ReplicaListing reportedReplicas = new ReplicaListing();
     private Assignment lastAssignment = Assignment.getDefaultInstance();
     private long sentRevision;
     private long workerRevision;
@@ -52,7 +54,8 @@ public final class ExcerptFeed {
             modelNames.clear();
             prefetchedModels.forEach(modelNames::addAll);
         }
-        report.getReplicasList().forEach(replica -> modelNames.add(replica.getModel()));
+        reportedReplicas.applyReport(report);
+        modelNames.addAll(reportedReplicas.getModels());
     }
 
     /** Returns the excerpt to send; null if the worker has {@code policy}, it is in flight, or no report has arrived. */

@@ -1,11 +1,13 @@
 package com.dinvale.modelpool.core.residency;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.ReplicaListing;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.ReplicaCrash;
+import com.dinvale.modelpool.api.proto.ReplicaDelta;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
@@ -15,9 +17,11 @@ import com.dinvale.modelpool.core.slots.DispatchEndpoint;
 import com.dinvale.modelpool.core.slots.Payloads;
 import com.dinvale.modelpool.core.slots.SlotScheduler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** A whole worker without I/O: its policy, replicas, slots and dispatch endpoint. */
@@ -46,9 +50,14 @@ public final class WorkerCore<P> {
     private final Residency<P> residency;
     private final Prefetches prefetches;
     private final Queue<ReplicaFailure> unreportedFailures = new ArrayDeque<>();
-    private final Map<String, ModelRouting> routingsByModel = new TreeMap<>();
+    private final List<ModelRouting> unpublishedRoutings = new ArrayList<>();
+    private final ReplicaListing reportedReplicas = new ReplicaListing();
     private PolicySnapshot policy = PolicySnapshot.NONE;
-    private WorkerReport lastReport = WorkerReport.getDefaultInstance();
+
+    /** The last report, without its lists. */
+    private WorkerReport lastHeader = WorkerReport.getDefaultInstance();
+
+    private boolean leaderReadsDeltas;
     private boolean shortOfCpu;
     private boolean needsWholeExcerpt;
     private long assignmentRevision;
@@ -90,7 +99,7 @@ public final class WorkerCore<P> {
                 publishChanges();
             }
         });
-        publishTable();
+        publishTable(ReplicaDelta.getDefaultInstance());
         scheduler.scheduleRepeating(MEASUREMENT_PERIOD_NANOS, () -> {
             boolean wasShortOfCpu = shortOfCpu;
             shortOfCpu = endpoint.getCpuPressure().takeShortage();
@@ -153,9 +162,10 @@ public final class WorkerCore<P> {
             assignmentRevision = Math.max(assignmentRevision, assignment.getPolicyRevision());
             assignmentTerm = assignment.getTerm();
             assignmentSequence = assignment.getSequence();
-            assignment.getRoutingsList().forEach(routing -> routingsByModel.put(routing.getModel(), routing));
+            leaderReadsDeltas = assignment.getReadsDeltas();
             residency.applyAssignment(assignment, policy);
             assignment.getPrefetchesList().forEach(artifact -> prefetches.startPrefetch(artifact, policy));
+            unpublishedRoutings.addAll(assignment.getRoutingsList());
             publishChanges();
         }
     }
@@ -163,11 +173,13 @@ public final class WorkerCore<P> {
     /** Sends the whole state to a leader whose session has just begun. */
     public void onLeaderWelcome() {
         endpoint.setHasLeader(true);
-        sendReport(createReport());
+        leaderReadsDeltas = false;
+        sendReport(createHeader(), Set.of());
     }
 
     public void onLeaderLost() {
         endpoint.setHasLeader(false);
+        leaderReadsDeltas = false;
     }
 
     /** Asks the leader to move the replicas elsewhere, and rejects further loads. */
@@ -183,20 +195,28 @@ public final class WorkerCore<P> {
     }
 
     private void publishChanges() {
-        publishTable();
-        WorkerReport report = createReport();
-        if (!unreportedFailures.isEmpty() || !report.equals(lastReport)) {
-            sendReport(report);
+        ReplicaDelta delta =
+                ReplicaDelta.newBuilder().addAllModels(residency.takeChangedModels()).build();
+        publishTable(delta);
+        Set<String> changedModels =
+                reportedReplicas.applyUpdate(listReplicas(delta, true), delta).keySet();
+        WorkerReport header = createHeader();
+        if (!unreportedFailures.isEmpty() || !changedModels.isEmpty() || !header.equals(lastHeader)) {
+            sendReport(header, changedModels);
         }
         slots.applyChanges();
         residency.startProcesses();
     }
 
-    private void publishTable() {
-        List<ReplicaStatus> replicas = residency.listReplicas(false);
-        routingsByModel
-                .keySet()
-                .retainAll(replicas.stream().map(ReplicaStatus::getModel).toList());
+    private List<ReplicaStatus> listReplicas(ReplicaDelta delta, boolean forLeader) {
+        return delta.getModelsList().stream()
+                .flatMap(model -> residency.listReplicasOf(model, forLeader).stream())
+                .toList();
+    }
+
+    private void publishTable(ReplicaDelta delta) {
+        List<ModelRouting> routings = List.copyOf(unpublishedRoutings);
+        unpublishedRoutings.clear();
         endpoint.publishTable(ReplicaTable.newBuilder()
                 .setReadsParameters(true)
                 .setWorkerId(workerId)
@@ -205,16 +225,17 @@ public final class WorkerCore<P> {
                 .setZone(spec.getZone())
                 .setMachineId(spec.getMachineId())
                 .setSlotCount(spec.getSlotCount())
-                .addAllReplicas(replicas)
-                .addAllRoutings(routingsByModel.values())
+                .setOffersDeltas(true)
+                .setDelta(delta)
+                .addAllReplicas(listReplicas(delta, false))
+                .addAllRoutings(routings)
                 .build());
     }
 
-    private WorkerReport createReport() {
+    private WorkerReport createHeader() {
         return WorkerReport.newBuilder()
                 .setAssignmentTerm(assignmentTerm)
                 .setAssignmentSequence(assignmentSequence)
-                .addAllReplicas(listReplicas())
                 .setShortOfCpu(shortOfCpu)
                 .setNeedsWholeExcerpt(needsWholeExcerpt)
                 .setHasSpareProcess(host.hasSpareProcess())
@@ -222,10 +243,16 @@ public final class WorkerCore<P> {
                 .build();
     }
 
-    private void sendReport(WorkerReport report) {
-        lastReport = report;
-        if (leader.sendReport(
-                report.toBuilder().addAllFailures(unreportedFailures).build())) {
+    private void sendReport(WorkerReport header, Set<String> changedModels) {
+        lastHeader = header;
+        WorkerReport.Builder report = header.toBuilder().addAllFailures(unreportedFailures);
+        if (leaderReadsDeltas) {
+            report.setDelta(ReplicaDelta.newBuilder().addAllModels(changedModels))
+                    .addAllReplicas(reportedReplicas.listReplicas(changedModels));
+        } else {
+            report.addAllReplicas(reportedReplicas.listAllReplicas());
+        }
+        if (leader.sendReport(report.build())) {
             unreportedFailures.clear();
         }
     }

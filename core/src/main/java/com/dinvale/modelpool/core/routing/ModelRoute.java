@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.routing;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Caller;
+import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.BlockedModel;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,8 @@ final class ModelRoute<P> {
 
     private final Map<String, DigestProfile> profiles = new HashMap<>();
     private final Map<Replica, WorkerSession<P>> sessions = new HashMap<>();
+    private final Set<Replica> ownProcessReplicas = new HashSet<>();
+    private final SignatureWaits signatureWaits;
     private final LoadTracker poolLoads;
     private final CallQueue<P> servingQueue;
     private final Map<String, CallQueue<P>> queuesByDigest = new LinkedHashMap<>();
@@ -90,6 +94,7 @@ final class ModelRoute<P> {
         demand = shared.demand;
 
         hedging = shared.hedging;
+        signatureWaits = new SignatureWaits(scheduler);
         model = new ModelContext(shared.context, policy, this::countWaitingCalls);
         replicas = new ReplicaSelector(model);
         statistics = new ModelStatistics(model, replicas::hasAnsweringReplica, shared.demand::markActive);
@@ -123,9 +128,11 @@ final class ModelRoute<P> {
         usedNanos = model.gateway.scheduler.getNanos();
     }
 
-    /** Whether nothing refers to this route. A call that is not admitted yet ends within the model's deadline. */
+    /** Whether only replicas in shared processes refer to this route. A call that is not admitted yet ends within the model's deadline. */
     boolean isIdle() {
-        return sessions.isEmpty()
+        return ownProcessReplicas.isEmpty()
+                && model.getInFlightCount() == 0
+                && signatureWaits.isEmpty()
                 && occupancy.getCallCount() == 0
                 && !quarantine.hasSuspects()
                 && !servingQueue.loads.isLoading()
@@ -193,15 +200,61 @@ final class ModelRoute<P> {
         return profile;
     }
 
-    void addReplica(Replica replica, WorkerSession<P> session) {
+    void addReplica(Replica replica, WorkerSession<P> session, boolean sharesProcess) {
+        if (!sharesProcess) {
+            ownProcessReplicas.add(replica);
+        }
         announced = false;
         sessions.put(replica, session);
         replicas.addReplica(replica);
     }
 
+    /** Must follow the calls that add and remove the replicas of one worker. */
+    void onReplicasChanged() {
+        dispatchWaitingCalls();
+        signatureWaits.endWaits(replicas::hasReplica, null);
+    }
+
+    /** Returns the signature that a replica reported; for an empty {@code digest}, that of a version that serves. */
+    @Nullable
+    ModelSignature findSignature(String digest) {
+        return signatures.get(digest.isEmpty() ? replicas.selectDescribedDigest() : digest);
+    }
+
+    /** See {@link Router#awaitSignature}. */
+    void awaitSignature(String digest, Consumer<@Nullable Failure> onEnded) {
+        ModelPolicy policy = model.getPolicy();
+        String block = servingQueue.loads.describeBlock(model.gateway.scheduler.getNanos());
+        if (findSignature(digest) != null
+                || replicas.hasReplica(digest)
+                || policy.getActiveDigest().isEmpty()
+                || (policy.hasMaxReplicas() && policy.getMaxReplicas() == 0)
+                || (!digest.isEmpty() && model.getRoles().findLoadObstacle(digest) != null)) {
+            onEnded.accept(null);
+            return;
+        }
+        statistics.markActive();
+        announceIfCold();
+        if (block != null) {
+            onEnded.accept(createSignatureRefusal(block));
+        } else {
+            signatureWaits.addWait(
+                    digest,
+                    policy.getDeadlineNanos(),
+                    () -> createSignatureRefusal("its load has not finished yet"),
+                    onEnded);
+        }
+    }
+
+    private Failure createSignatureRefusal(String cause) {
+        return refusals.createOverload(
+                Reason.MODEL_LOADING, "has no replica to describe its tensors; " + cause, THRESHOLDS.recheckNanos());
+    }
+
     void removeReplica(Replica replica) {
         replica.health.close();
         sessions.remove(replica);
+        ownProcessReplicas.remove(replica);
         replicas.removeReplica(replica);
         if (!replicas.hasReplica(replica.digest)) {
             failCallsWithoutLoad();
@@ -246,11 +299,12 @@ final class ModelRoute<P> {
         Stream.concat(Stream.of(servingQueue), queuesByDigest.values().stream())
                 .forEach(queue -> queue.loads.setBlockCause(cause));
         if (cause != null && !replicas.hasReplica("")) {
-            String detail =
-                    "has no ready replica; " + servingQueue.loads.describeBlock(model.gateway.scheduler.getNanos());
+            String block = String.valueOf(servingQueue.loads.describeBlock(model.gateway.scheduler.getNanos()));
+            String detail = "has no ready replica; " + block;
             listWaitingCalls().stream()
                     .filter(call -> !replicas.hasReplica(call.criteria.digest))
                     .forEach(call -> call.onLoadBlocked(cause, detail));
+            signatureWaits.endWaits(_ -> true, createSignatureRefusal(block));
         }
     }
 
@@ -312,7 +366,7 @@ final class ModelRoute<P> {
     }
 
     private int countWaitingCalls() {
-        int count = servingQueue.countCalls();
+        int count = servingQueue.countCalls() + signatureWaits.countWaits();
         for (CallQueue<P> queue : queuesByDigest.values()) {
             count += queue.countCalls();
         }

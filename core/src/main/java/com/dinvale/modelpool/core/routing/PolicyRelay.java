@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.routing;
 
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.ReplicaListing;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
@@ -16,7 +17,7 @@ final class PolicyRelay {
 
     private final RoutingContext context;
     private final WorkerSession<?> session;
-    private ReplicaTable table = ReplicaTable.getDefaultInstance();
+    private final ReplicaListing listing;
     private long workerRevision;
 
     /** The gateway's revision when the timer started. During rapid changes, a worker never has the newest. */
@@ -24,7 +25,8 @@ final class PolicyRelay {
 
     private Scheduler.@Nullable Timer timer;
 
-    PolicyRelay(RoutingContext context, WorkerSession<?> session) {
+    PolicyRelay(RoutingContext context, WorkerSession<?> session, ReplicaListing listing) {
+        this.listing = listing;
         this.context = context;
         this.session = session;
     }
@@ -37,7 +39,6 @@ final class PolicyRelay {
     /** Must follow that, and every change of the policy or of the worker's table, which is null if it must get no policy. */
     void checkTable(@Nullable ReplicaTable current) {
         if (current != null) {
-            table = current;
             confirmRevision(current.getPolicyRevision());
         }
         if (timer != null && (current == null || workerRevision >= awaitedRevision)) {
@@ -56,10 +57,7 @@ final class PolicyRelay {
     }
 
     private void sendExcerpt() {
-        List<String> modelNames = table.getReplicasList().stream()
-                .map(ReplicaStatus::getModel)
-                .distinct()
-                .toList();
+        List<String> modelNames = List.copyOf(listing.getModels());
         session.sendMessage(
                 GatewayMessage.newBuilder().setPolicyExcerpt(context.getPolicy().createExcerpt(modelNames)));
         timer = context.scheduler.schedule(RESEND_INTERVAL_NANOS, this::sendExcerpt);

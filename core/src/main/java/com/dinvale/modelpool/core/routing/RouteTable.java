@@ -2,15 +2,20 @@ package com.dinvale.modelpool.core.routing;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelRouting;
+import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import java.lang.ref.WeakReference;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.WeakHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routes of the models that are in use at one gateway. A route is created at its model's first request or replica, so
- * the other models of the policy cost nothing.
+ * The routes of the models that are in use at one gateway. A route is created at its model's first request, or its first
+ * replica with a process of its own, so the other models of the policy cost nothing.
  */
 final class RouteTable<P> {
     /** Up to this many routes, idle ones keep their measurements and counters. */
@@ -24,7 +29,12 @@ final class RouteTable<P> {
     /** The least recently checked one first. */
     private final SequencedMap<String, ModelRoute<P>> routes = new LinkedHashMap<>();
 
-    RouteTable(ModelRoute.Shared<P> shared) {
+    private final Map<ModelSignature, WeakReference<ModelSignature>> signatures = new WeakHashMap<>();
+    private final Consumer<String> listener;
+
+    /** {@code listener} gets the name of each route that has been created, or dropped for idleness. */
+    RouteTable(ModelRoute.Shared<P> shared, Consumer<String> listener) {
+        this.listener = listener;
         this.shared = shared;
     }
 
@@ -47,6 +57,7 @@ final class RouteTable<P> {
             route = new ModelRoute<>(shared, model);
             route.setPolicy(model);
             routes.put(model.getName(), route);
+            listener.accept(model.getName());
         }
         route.markUsed();
         return route;
@@ -57,6 +68,8 @@ final class RouteTable<P> {
             ModelRoute<P> route = routes.pollFirstEntry().getValue();
             if (!route.isIdle() || !followsFromPolicy(route.model.getRoles().routing(), route.model.getPolicy())) {
                 routes.put(route.model.name, route);
+            } else {
+                listener.accept(route.model.name);
             }
         }
     }
@@ -80,6 +93,14 @@ final class RouteTable<P> {
                 .setSequence(routing.getSequence())
                 .build()
                 .equals(routing);
+    }
+
+    /** Returns one instance for all equal signatures. The models of many customers have the same. */
+    ModelSignature internSignature(ModelSignature signature) {
+        ModelSignature known = signatures
+                .computeIfAbsent(signature, _ -> new WeakReference<>(signature))
+                .get();
+        return known != null ? known : signature;
     }
 
     void removeRoute(String modelName) {

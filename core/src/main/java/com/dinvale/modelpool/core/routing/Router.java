@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,7 @@ public final class Router<P> {
                 new MachineLimiters(context),
                 new TenantShares(scheduler, host::sendTenantReports),
                 this::startCall);
-        routes = new RouteTable<>(shared);
+        routes = new RouteTable<>(shared, name -> workers.forEach(worker -> worker.onRouteChanged(name)));
     }
 
     /** Starts admission, which may invoke callbacks of {@code caller}. Returns null if it has failed already. */
@@ -199,17 +200,27 @@ public final class Router<P> {
 
     /** Whether a replica is routable; an empty {@code digest} stands for any approved one. */
     public boolean isModelReady(String modelName, String digest) {
-        ModelRoute<P> route = routes.findRoute(modelName);
+        ModelRoute<P> route = routes.openRoute(modelName);
         return route != null && route.replicas.hasReplica(digest);
     }
 
     /** Returns the signature that a replica reported; for an empty {@code digest}, that of a version that serves. */
     public @Nullable ModelSignature findSignature(String modelName, String digest) {
-        ModelRoute<P> route = routes.findRoute(modelName);
+        ModelRoute<P> route = routes.openRoute(modelName);
+        return route == null ? null : route.findSignature(digest);
+    }
+
+    /**
+     * Has a replica loaded if {@link #findSignature} needs one. {@code onEnded} runs once, now or later. It gets null when
+     * the signature is known or the version is not one that loads, and otherwise the reason why no replica came.
+     */
+    public void awaitSignature(String modelName, String digest, Consumer<@Nullable Failure> onEnded) {
+        ModelRoute<P> route = routes.openRoute(modelName);
         if (route == null) {
-            return null;
+            onEnded.accept(null);
+        } else {
+            route.awaitSignature(digest, onEnded);
         }
-        return route.signatures.get(digest.isEmpty() ? route.replicas.selectDescribedDigest() : digest);
     }
 
     /** Refuses further requests with {@code DRAINING}; admitted ones go on. */

@@ -1,8 +1,11 @@
 package com.dinvale.modelpool.core.routing;
 
+import com.dinvale.modelpool.api.ReplicaListing;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.DeltaRequest;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Ejection;
+import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.LinkedWorker;
 import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -23,13 +26,21 @@ import com.dinvale.modelpool.core.routing.selection.WorkerUse;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import com.dinvale.modelpool.core.routing.state.VersionRoles;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The router's end of one open link to a worker. It keeps the routes' replicas equal to the worker's replica table. */
+/**
+ * The router's end of one open link to a worker. It keeps the routes' replicas equal to the worker's replica table. A pool
+ * may have tens of thousands of replicas in shared processes, so those stay entries of the table until a request opens a route.
+ */
 public final class WorkerConnection<P> {
     private final String workerId;
     private final WorkerUse workerUse = new WorkerUse();
@@ -41,9 +52,16 @@ public final class WorkerConnection<P> {
     private final WorkerSession<P> session;
     private final PolicyRelay relay;
     private final LinkProbe linkProbe;
-    private List<LoadTracker> loadTrackers = List.of();
-    private List<ReadyReplica> replicas = List.of();
+    private final ReplicaListing listing = new ReplicaListing();
+    private final Map<String, ModelRouting> routingsByModel = new HashMap<>();
+    private final Map<String, List<LoadTracker>> loadTrackersByModel = new HashMap<>();
+    private final Map<String, List<ReadyReplica>> replicasByModel = new HashMap<>();
+    private final Map<Long, ReadyReplica> replicasByProbeId = new LinkedHashMap<>();
+
+    /** The last table without its lists. */
     private @Nullable ReplicaTable table;
+
+    private int exclusiveSlotCount;
     private final MachineLimiters machines;
 
     /** Null until the first table. */
@@ -69,9 +87,9 @@ public final class WorkerConnection<P> {
         demand = shared.demand();
         machines = shared.machines();
         session = new WorkerSession<>(context, channel, connections::size, this::onClosed);
-        relay = new PolicyRelay(context, session);
+        relay = new PolicyRelay(context, session, listing);
         linkProbe = new LinkProbe(
-                workerId, context, session, () -> replicas.forEach(ready -> ready.replica.health.markSuspect()));
+                workerId, context, session, () -> replicasByProbeId.values().forEach(ready -> ready.replica.health.markSuspect()));
         connections.add(this);
         host.onLinkOpened(linkProbe);
     }
@@ -86,6 +104,9 @@ public final class WorkerConnection<P> {
                     host.createClockListener(workerId, message.getReplicaTable().getStartNanos(), this::markRoutable);
             String machineId = message.getReplicaTable().getMachineId();
             machine = machines.addLink(machineId.isEmpty() ? workerId : machineId);
+            if (message.getReplicaTable().getOffersDeltas()) {
+                session.sendMessage(GatewayMessage.newBuilder().setDeltaRequest(DeltaRequest.getDefaultInstance()));
+            }
         }
         if (machine != null) {
             machine.recordPressures(workerId, message, context.scheduler.getNanos());
@@ -98,14 +119,12 @@ public final class WorkerConnection<P> {
         linkProbe.onMessage(message);
         session.onMessage(message, payload);
         if (message.hasProbeReply()) {
-            for (ReadyReplica ready : replicas) {
-                if (ready.probeId == message.getProbeReply().getProbeId()) {
-                    ready.replica.health.onProbeReply(message.getProbeReply().getHealthy());
-                }
+            ReadyReplica ready = replicasByProbeId.get(message.getProbeReply().getProbeId());
+            if (ready != null) {
+                ready.replica.health.onProbeReply(message.getProbeReply().getHealthy());
             }
         } else if (message.hasReplicaTable()) {
-            table = deduplicateTable(message.getReplicaTable());
-            updateReplicas();
+            applyTable(deduplicateTable(message.getReplicaTable()));
             relay.checkTable(getOwnTable());
         } else if (message.hasReplicaCrash()) {
             recordCrash(message.getReplicaCrash());
@@ -114,13 +133,13 @@ public final class WorkerConnection<P> {
 
     private void markRoutable() {
         routable = true;
-        updateReplicas();
+        updateModels(listing.getModels());
     }
 
     private void recordCrash(ReplicaCrash crash) {
         ModelRoute<P> route = routes.findRoute(crash.getModel());
         // The crash of an unproven version counts against that version, and not against the inputs.
-        boolean unproven = replicas.stream()
+        boolean unproven = replicasByModel.getOrDefault(crash.getModel(), List.of()).stream()
                 .anyMatch(ready -> ready.route.equals(route)
                         && ready.replica.digest.equals(crash.getDigest())
                         && ready.route.replicas.isUnproven(ready.replica));
@@ -144,7 +163,7 @@ public final class WorkerConnection<P> {
         if (connections.remove(this)) {
             table = null;
             relay.checkTable(null);
-            updateReplicas();
+            updateModels(listing.getModels());
             session.close();
             if (machine != null) {
                 machines.removeLink(machine);
@@ -165,7 +184,7 @@ public final class WorkerConnection<P> {
         }
         LinkedWorker.Builder worker =
                 report.addLinkedWorkersBuilder().setWorkerId(workerId).setSlotCount(own.getSlotCount());
-        for (ReplicaStatus status : own.getReplicasList()) {
+        for (ReplicaStatus status : listing.listAllReplicas()) {
             ModelRoute<P> route = routes.openRoute(status.getModel());
             if (route != null
                     && status.getState() != ReplicaState.DRAINING
@@ -185,11 +204,12 @@ public final class WorkerConnection<P> {
 
     /** {@code changedModels} are those whose approved digests the new policy has changed. */
     void onPolicy(Set<String> changedModels) {
-        if (table != null
-                && !changedModels.isEmpty()
-                && table.getReplicasList().stream().anyMatch(status -> changedModels.contains(status.getModel()))) {
-            updateReplicas();
-        }
+        Set<String> listed = listing.getModels();
+        boolean fewChanges = changedModels.size() < listed.size();
+        updateModels((fewChanges ? changedModels : listed)
+                .stream()
+                        .filter((fewChanges ? listed : changedModels)::contains)
+                        .toList());
         relay.checkTable(getOwnTable());
     }
 
@@ -218,55 +238,102 @@ public final class WorkerConnection<P> {
                 received.toBuilder().setWorkerId(workerId).clearMachineId().clearReplicas();
         for (ReplicaStatus status : received.getReplicasList()) {
             ReplicaStatus.Builder shared = status.toBuilder();
-            ModelRoute<P> route = routes.openRoute(status.getModel());
-            ApprovedArtifact approval = context.getPolicy().findApproval(status.getModel(), status.getDigest());
+            ModelRoute<P> route = routes.findRoute(status.getModel());
+            ApprovedArtifact approval =
+                    route == null ? null : context.getPolicy().findApproval(status.getModel(), status.getDigest());
             if (route != null && approval != null) {
                 shared.setModel(route.model.name).setDigest(approval.getDigest());
-                ModelSignature signature = route.signatures.get(status.getDigest());
-                if (status.hasSignature() && status.getSignature().equals(signature)) {
-                    shared.setSignature(signature);
-                }
             }
-            result.addReplicas(shared);
+            if (status.hasSignature()) {
+                shared.setSignature(routes.internSignature(status.getSignature()));
+            }
+            result.addReplicas(shared.setRuntime(status.getRuntime().intern()));
         }
         return result.build();
     }
 
-    /** Makes the routable replicas those that the worker has ready and this gateway's policy approves. */
-    private void updateReplicas() {
-        ReplicaTable own = Objects.requireNonNullElse(getOwnTable(), ReplicaTable.getDefaultInstance());
-        for (ModelRouting routing : own.getRoutingsList()) {
-            ModelRoute<P> route = routes.openRoute(routing.getModel());
-            if (route != null) {
-                route.applyRouting(routing);
+    private void applyTable(ReplicaTable received) {
+        ReplicaTable previous = Objects.requireNonNullElse(table, ReplicaTable.getDefaultInstance());
+        int previousExclusiveCount = exclusiveSlotCount;
+        table = received.toBuilder().clearReplicas().clearRoutings().clearDelta().build();
+        Set<String> changedModels = new LinkedHashSet<>();
+        listing.applyUpdate(received.getReplicasList(), received.hasDelta() ? received.getDelta() : null)
+                .forEach((model, replaced) -> {
+                    changedModels.add(model);
+                    exclusiveSlotCount += sumExclusiveSlots(listing.getReplicas(model)) - sumExclusiveSlots(replaced);
+                    if (listing.getReplicas(model).isEmpty()) {
+                        routingsByModel.remove(model);
+                    }
+                });
+        for (ModelRouting routing : received.getRoutingsList()) {
+            if (!routing.equals(routingsByModel.put(routing.getModel(), routing))) {
+                changedModels.add(routing.getModel());
             }
         }
-        List<ReplicaStatus> statuses = routable ? own.getReplicasList() : List.of();
-        int sharedCount = Math.max(
-                0,
-                own.getSlotCount()
-                        - statuses.stream()
-                                .mapToInt(ReplicaStatus::getExclusiveSlots)
-                                .sum());
-        List<LoadTracker> previousLoads = loadTrackers;
-        List<ReadyReplica> obsolete = new ArrayList<>(replicas);
-        loadTrackers = new ArrayList<>(0);
-        replicas = new ArrayList<>(statuses.size());
-        for (ReplicaStatus status : statuses) {
-            ModelRoute<P> route = routes.openRoute(status.getModel());
-            if (route == null || !route.model.isApproved(status.getDigest())) {
-                continue;
+        if (exclusiveSlotCount != previousExclusiveCount
+                || received.getSlotCount() != previous.getSlotCount()
+                || !received.getClusterId().equals(previous.getClusterId())) {
+            changedModels.addAll(listing.getModels());
+        }
+        updateModels(changedModels);
+    }
+
+    private static int sumExclusiveSlots(List<ReplicaStatus> statuses) {
+        return statuses.stream().mapToInt(ReplicaStatus::getExclusiveSlots).sum();
+    }
+
+    /** Must follow the creation of the model's route, and its removal for idleness. */
+    void onRouteChanged(String modelName) {
+        if (!listing.getReplicas(modelName).isEmpty()) {
+            updateModel(modelName);
+        }
+    }
+
+    private void updateModels(Collection<String> modelNames) {
+        boolean own = getOwnTable() != null;
+        for (String name : modelNames) {
+            ModelRouting routing = routingsByModel.get(name);
+            if (own && routing != null) {
+                routes.applyRouting(routing);
             }
-            if (status.getState() == ReplicaState.READY) {
-                replicas.add(takeReplica(obsolete, route, status, Replica.Slots.fromStatus(status, sharedCount)));
-            } else if (status.getState() != ReplicaState.DRAINING) {
-                loadTrackers.addAll(route.listLoadTrackers(RolloutRecords.getVersion(status)));
+            if (own && listing.getReplicas(name).stream().anyMatch(status -> !status.getShared())) {
+                routes.openRoute(name);
+            }
+            updateModel(name);
+        }
+    }
+
+    /** Makes the model's routable replicas those that the worker has ready and this gateway's policy approves. */
+    private void updateModel(String name) {
+        ReplicaTable own = getOwnTable();
+        ModelRoute<P> route = routes.findRoute(name);
+        List<ReadyReplica> obsolete = new ArrayList<>(replicasByModel.getOrDefault(name, List.of()));
+        List<ReadyReplica> replicas = new ArrayList<>(1);
+        List<LoadTracker> loadTrackers = new ArrayList<>(0);
+        if (own != null && route != null && routable) {
+            int sharedCount = Math.max(0, own.getSlotCount() - exclusiveSlotCount);
+            for (ReplicaStatus status : listing.getReplicas(name)) {
+                if (!route.model.isApproved(status.getDigest())) {
+                    continue;
+                }
+                if (status.getState() == ReplicaState.READY) {
+                    replicas.add(takeReplica(obsolete, route, status, Replica.Slots.fromStatus(status, sharedCount)));
+                } else if (status.getState() != ReplicaState.DRAINING) {
+                    loadTrackers.addAll(route.listLoadTrackers(RolloutRecords.getVersion(status)));
+                }
             }
         }
         loadTrackers.forEach(LoadTracker::addLoad);
-        previousLoads.forEach(LoadTracker::removeLoad);
-        obsolete.forEach(ready -> ready.route.removeReplica(ready.replica));
-        replicas.forEach(ready -> ready.route.dispatchWaitingCalls());
+        loadTrackersByModel.getOrDefault(name, List.of()).forEach(LoadTracker::removeLoad);
+        loadTrackersByModel.compute(name, (_, _) -> loadTrackers.isEmpty() ? null : loadTrackers);
+        replicasByModel.compute(name, (_, _) -> replicas.isEmpty() ? null : replicas);
+        for (ReadyReplica ready : obsolete) {
+            replicasByProbeId.remove(ready.probeId);
+            ready.route.removeReplica(ready.replica);
+        }
+        if (route != null && !replicas.isEmpty()) {
+            route.onReplicasChanged();
+        }
     }
 
     /** Removes the replica that matches {@code status} from {@code known} and returns it, or adds a new one. */
@@ -281,7 +348,8 @@ public final class WorkerConnection<P> {
             }
         }
         ReadyReplica added = new ReadyReplica(route, status, slots);
-        route.addReplica(added.replica, session);
+        replicasByProbeId.put(added.probeId, added);
+        route.addReplica(added.replica, session, status.getShared());
         return added;
     }
 
@@ -314,7 +382,7 @@ public final class WorkerConnection<P> {
         @Override
         public void onProbeOverdue(long sentNanos) {
             if (session.isSilentSince(sentNanos)) {
-                replicas.forEach(ready -> ready.replica.health.markUnresponsive("the worker did not answer a probe"));
+                replicasByProbeId.values().forEach(ready -> ready.replica.health.markUnresponsive("the worker did not answer a probe"));
                 session.startLivenessCheck();
             } else {
                 replica.health.markUnresponsive("the model process did not answer a probe");

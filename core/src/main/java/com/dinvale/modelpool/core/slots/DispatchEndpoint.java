@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 /** The worker's end of the dispatch protocol. It runs only digests that the worker's own policy approves. */
 public final class DispatchEndpoint<P> {
     private final Scheduler scheduler;
-    private final long startNanos;
     private final SlotScheduler<P> slots;
     private final Payloads<P> payloads;
     private final Supplier<PolicySnapshot> policy;
@@ -46,7 +46,7 @@ public final class DispatchEndpoint<P> {
     private final Map<Completed.Status, AtomicLong> completionCounts = createCounters(Completed.Status.class);
     private final HeldResults heldResults = new HeldResults();
     private final CpuPressure cpuPressure;
-    private ReplicaTable table = ReplicaTable.getDefaultInstance();
+    private final PublishedTable table;
     private boolean hasLeader;
     private long totalServiceNanos;
     private long totalQueueNanos;
@@ -59,7 +59,7 @@ public final class DispatchEndpoint<P> {
             Supplier<PolicySnapshot> policy,
             Consumer<PolicyExcerpt> policyRelay) {
         this.scheduler = scheduler;
-        startNanos = scheduler.getNanos();
+        table = new PublishedTable(scheduler.getNanos());
         cpuPressure = new CpuPressure(scheduler);
         this.slots = slots;
         this.payloads = payloads;
@@ -108,31 +108,14 @@ public final class DispatchEndpoint<P> {
         hasLeader = next;
     }
 
-    /** Sends {@code next} to every gateway, unless they would route by it exactly as by the previous table. */
+    /** Tells every gateway what {@code next}, a whole table or a delta, changes in its routing. */
     public void publishTable(ReplicaTable next) {
-        boolean changed = !selectRoutingFields(next).equals(selectRoutingFields(table))
-                || (!hasLeader && next.getPolicyRevision() != table.getPolicyRevision());
-        table = next;
-        if (changed) {
-            sessions.forEach(Session::sendTable);
+        boolean revised = !hasLeader && next.getPolicyRevision() != table.getPolicyRevision();
+        ReplicaTable delta = table.applyTable(next);
+        if (delta != null || revised) {
+            ReplicaTable sent = delta != null ? delta : table.createDelta(Set.of());
+            sessions.forEach(session -> session.sendTable(sent));
         }
-    }
-
-    /** A gateway reads a replica's measurements only when it first sees it, and treats all phases of a load alike. */
-    private static ReplicaTable selectRoutingFields(ReplicaTable source) {
-        ReplicaTable.Builder selected = source.toBuilder().clearPolicyRevision().clearReplicas();
-        for (ReplicaStatus replica : source.getReplicasList()) {
-            if (replica.getState() != ReplicaState.DRAINING) {
-                selected.addReplicas(replica.toBuilder()
-                        .clearReplicaClass()
-                        .clearServiceNanos()
-                        .setState(
-                                replica.getState() == ReplicaState.LOADING
-                                        ? ReplicaState.FETCHING
-                                        : replica.getState()));
-            }
-        }
-        return selected.build();
     }
 
     /** Tells every gateway which inputs a failed process held. */
@@ -146,7 +129,7 @@ public final class DispatchEndpoint<P> {
     public Session openSession(GatewayOutput<P> output) {
         Session session = new Session(output);
         sessions.add(session);
-        session.sendTable();
+        session.sendTable(table.createDelta(Set.of()));
         return session;
     }
 
@@ -165,6 +148,7 @@ public final class DispatchEndpoint<P> {
         private final TransitMeter transit = new TransitMeter();
         private long channelId;
         private long sentRevision;
+        private boolean readsDeltas;
         private boolean closed;
 
         private Session(GatewayOutput<P> output) {
@@ -200,6 +184,7 @@ public final class DispatchEndpoint<P> {
                             Objects.requireNonNull(payload, "payload"));
                 case PROBE -> onProbe(message.getProbe(), message.getChannelId());
                 case POLICY_EXCERPT -> onExcerpt(message.getPolicyExcerpt());
+                case DELTA_REQUEST -> readsDeltas = true;
                 default -> {}
             }
         }
@@ -325,14 +310,18 @@ public final class DispatchEndpoint<P> {
                 policyRelay.accept(excerpt);
             }
             if (sentRevision != table.getPolicyRevision()) {
-                sendTable();
+                sendTable(table.createDelta(Set.of()));
             }
         }
 
-        private void sendTable() {
+        /** A gateway that has not asked for deltas gets the whole table instead. */
+        private void sendTable(ReplicaTable delta) {
             sentRevision = table.getPolicyRevision();
-            sendMessage(
-                    WorkerMessage.newBuilder().setReplicaTable(table.toBuilder().setStartNanos(startNanos)), null);
+            if (output.carriesTables()) {
+                sendMessage(
+                        WorkerMessage.newBuilder().setReplicaTable(readsDeltas ? delta : table.createWholeTable()),
+                        null);
+            }
         }
 
         private void sendMessage(WorkerMessage.Builder message, @Nullable P payload) {

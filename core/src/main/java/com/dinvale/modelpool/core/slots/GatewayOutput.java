@@ -9,6 +9,11 @@ public interface GatewayOutput<P> {
     /** Takes ownership of {@code payload}. */
     void send(WorkerMessage message, @Nullable P payload);
 
+    /** Returns false for a gateway's further links, on which replica tables could overtake one another. */
+    default boolean carriesTables() {
+        return true;
+    }
+
     /** Returns whether results wait for the network, so that more of them would only fill the worker's memory. */
     default boolean isBackedUp(Priority priority) {
         return false;

@@ -1,12 +1,14 @@
 package com.dinvale.modelpool.gateway.backend;
 
 import com.dinvale.modelpool.api.Caller;
+import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.InferenceCall;
 import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Admission and routing, as the protocol front ends see them. Confined to the routing loop, except for {@link #getPolicy}. */
@@ -43,4 +45,9 @@ public interface InferenceBackend {
     /** Returns the signature that a replica reported, or null if none has been ready. */
     @Nullable
     ModelSignature findSignature(String modelName, String digest);
+
+    /** Runs {@code onEnded} once: with null when waiting cannot improve {@link #findSignature}, or with a refusal. */
+    default void awaitSignature(String modelName, String digest, Consumer<@Nullable Failure> onEnded) {
+        onEnded.accept(null);
+    }
 }

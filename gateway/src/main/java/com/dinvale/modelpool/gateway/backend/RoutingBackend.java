@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.backend;
 
 import com.dinvale.modelpool.api.Caller;
+import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
@@ -117,6 +118,11 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
     @Override
     public @Nullable ModelSignature findSignature(String modelName, String digest) {
         return router.findSignature(modelName, digest);
+    }
+
+    @Override
+    public void awaitSignature(String modelName, String digest, Consumer<@Nullable Failure> onEnded) {
+        router.awaitSignature(modelName, digest, onEnded);
     }
 
     /** Closes the links to workers. */

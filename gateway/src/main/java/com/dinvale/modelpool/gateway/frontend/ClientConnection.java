@@ -140,10 +140,12 @@ final class ClientConnection implements Executor {
 
     /** Evaluates {@code query} on the routing loop, and passes its value to {@code consumer} on this connection's. */
     <T> void queryBackend(Supplier<T> query, Consumer<T> consumer) {
-        state.routingLoop.loop.execute(() -> {
-            T value = query.get();
-            execute(() -> consumer.accept(value));
-        });
+        awaitBackend(receiver -> receiver.accept(query.get()), consumer);
+    }
+
+    /** As {@link #queryBackend}, for a {@code query} that gives its value to a receiver, now or later. */
+    <T> void awaitBackend(Consumer<Consumer<T>> query, Consumer<T> consumer) {
+        state.routingLoop.loop.execute(() -> query.accept(value -> execute(() -> consumer.accept(value))));
     }
 
     void sweep(long nowNanos) {

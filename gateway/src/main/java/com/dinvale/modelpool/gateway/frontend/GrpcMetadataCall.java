@@ -105,7 +105,7 @@ final class GrpcMetadataCall implements RequestListener {
 
     private void requestAnswer(byte[] message) {
         pendingAnswerCount++;
-        client.queryBackend(() -> method.answerMessage(client.state, clientKey, message), this::writeAnswer);
+        client.awaitBackend(receiver -> method.answerMessage(client.state, clientKey, message, receiver), this::writeAnswer);
     }
 
     private void writeAnswer(GrpcMethod.Answer answer) {

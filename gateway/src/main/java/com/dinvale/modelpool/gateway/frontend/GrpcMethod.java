@@ -13,6 +13,7 @@ import com.dinvale.modelpool.api.proto.inference.ServerLiveResponse;
 import com.dinvale.modelpool.api.proto.inference.ServerReadyResponse;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC methods other than {@code ModelInfer}. */
@@ -53,30 +54,38 @@ enum GrpcMethod {
         };
     }
 
-    /** Called on the routing loop. */
-    Answer answerMessage(FrontendState state, @Nullable String clientKey, byte[] message) {
+    /** Called on the routing loop. {@code receiver} gets one answer, now or later. */
+    void answerMessage(FrontendState state, @Nullable String clientKey, byte[] message, Consumer<Answer> receiver) {
         try {
-            return switch (this) {
+            switch (this) {
                 case SERVER_LIVE ->
-                    new Reply(ServerLiveResponse.newBuilder().setLive(true).build());
+                    receiver.accept(new Reply(ServerLiveResponse.newBuilder().setLive(true).build()));
                 case SERVER_READY ->
-                    new Reply(ServerReadyResponse.newBuilder()
+                    receiver.accept(new Reply(ServerReadyResponse.newBuilder()
                             .setReady(state.backend.isReady())
-                            .build());
+                            .build()));
                 case HEALTH_CHECK, HEALTH_WATCH ->
-                    answerHealth(state, HealthCheckRequest.parseFrom(message).getService());
+                    receiver.accept(answerHealth(state, HealthCheckRequest.parseFrom(message).getService()));
                 case SERVER_METADATA, REFLECTION -> {
                     Failure failure = Metadata.checkServer(state, clientKey);
-                    yield failure != null
+                    receiver.accept(failure != null
                             ? new Refusal(failure)
-                            : new Reply(this == REFLECTION ? GrpcReflection.answerRequest(message) : Metadata.SERVER);
+                            : new Reply(this == REFLECTION ? GrpcReflection.answerRequest(message) : Metadata.SERVER));
                 }
                 // The three requests have the same fields.
-                case MODEL_READY, MODEL_METADATA, MODEL_CONFIG ->
-                    answerModel(state, clientKey, ModelMetadataRequest.parseFrom(message));
-            };
+                case MODEL_READY, MODEL_METADATA, MODEL_CONFIG -> {
+                    ModelMetadataRequest request = ModelMetadataRequest.parseFrom(message);
+                    Consumer<@Nullable Failure> onChecked = failure ->
+                            receiver.accept(failure != null ? new Refusal(failure) : answerModel(state, request));
+                    if (this == MODEL_READY) {
+                        onChecked.accept(Metadata.checkModel(state, clientKey, request.getName(), request.getVersion()));
+                    } else {
+                        Metadata.awaitModel(state, clientKey, request.getName(), request.getVersion(), onChecked);
+                    }
+                }
+            }
         } catch (InvalidProtocolBufferException e) {
-            return new Refusal(Failure.createInvalid(Reason.BAD_REQUEST, String.valueOf(e.getMessage())));
+            receiver.accept(new Refusal(Failure.createInvalid(Reason.BAD_REQUEST, String.valueOf(e.getMessage()))));
         }
     }
 
@@ -92,11 +101,7 @@ enum GrpcMethod {
         return new Reply(HealthCheckResponse.newBuilder().setStatus(status).build());
     }
 
-    private Answer answerModel(FrontendState state, @Nullable String clientKey, ModelMetadataRequest request) {
-        Failure failure = Metadata.checkModel(state, clientKey, request.getName(), request.getVersion());
-        if (failure != null) {
-            return new Refusal(failure);
-        }
+    private Answer answerModel(FrontendState state, ModelMetadataRequest request) {
         if (this == MODEL_READY) {
             boolean ready = state.backend.isModelReady(
                     request.getName(), Metadata.resolveVersion(state, request.getName(), request.getVersion()));

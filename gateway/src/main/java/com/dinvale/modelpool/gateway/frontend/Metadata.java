@@ -13,6 +13,7 @@ import com.dinvale.modelpool.api.proto.inference.ModelConfig;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.api.proto.inference.ServerMetadataResponse;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The answers to metadata calls, which are the same on both protocols. Called on the routing loop. */
@@ -57,13 +58,35 @@ final class Metadata {
                                 + ModelVersions.describeVersions(model));
     }
 
+    /**
+     * Gives {@code onEnded} the result of {@link #checkModel} once the model's tensors are known, which may take a load, or
+     * the reason why they are not.
+     */
+    static void awaitModel(
+            FrontendState state,
+            @Nullable String clientKey,
+            String name,
+            String version,
+            Consumer<@Nullable Failure> onEnded) {
+        Failure denial = checkModel(state, clientKey, name, version);
+        if (denial != null) {
+            onEnded.accept(denial);
+            return;
+        }
+        state.backend.awaitSignature(name, resolveVersion(state, name, version), refusal -> {
+            // The policy may have changed meanwhile.
+            Failure failure = checkModel(state, clientKey, name, version);
+            onEnded.accept(failure != null ? failure : refusal);
+        });
+    }
+
     /** Returns the digest that {@code version} names; empty for an empty one. */
     static String resolveVersion(FrontendState state, String name, String version) {
         ModelPolicy model = version.isEmpty() ? null : state.backend.getPolicy().findModel(name);
         return model == null ? version : ModelVersions.resolveVersion(model, version);
     }
 
-    /** Describes a model that {@link #checkModel} has accepted. It has no tensors until a replica has been ready. */
+    /** Describes a model that {@link #awaitModel} has accepted. */
     static ModelMetadataResponse describeModel(FrontendState state, String name, String version) {
         ModelPolicy model = Objects.requireNonNull(state.backend.getPolicy().findModel(name));
         ModelSignature signature = Objects.requireNonNullElse(

@@ -110,7 +110,7 @@ final class RestApi {
         if (modelPath == null && !path.equals("/v2") && !path.equals("/v2/")) {
             callEndpoints(method, decodedUri, writer);
         } else if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
-            client.queryBackend(() -> answerMetadata(modelPath, clientKey), writer);
+            client.awaitBackend(receiver -> answerMetadata(modelPath, clientKey, receiver), writer);
         } else {
             throw HttpStatusException.createMethodNotAllowed(
                     "GET, HEAD", path + " takes GET, not " + method + "; inference is at /v2/models/NAME/infer");
@@ -118,10 +118,19 @@ final class RestApi {
     }
 
     /** Called on the routing loop. */
-    private RestReply answerMetadata(@Nullable ModelPath modelPath, @Nullable String clientKey) {
-        Failure failure = modelPath == null
-                ? Metadata.checkServer(state, clientKey)
-                : Metadata.checkModel(state, clientKey, modelPath.modelName(), modelPath.version());
+    private void answerMetadata(
+            @Nullable ModelPath modelPath, @Nullable String clientKey, Consumer<RestReply> receiver) {
+        Consumer<@Nullable Failure> onChecked = failure -> receiver.accept(encodeMetadata(modelPath, failure));
+        if (modelPath == null) {
+            onChecked.accept(Metadata.checkServer(state, clientKey));
+        } else if (modelPath.action().equals("ready")) {
+            onChecked.accept(Metadata.checkModel(state, clientKey, modelPath.modelName(), modelPath.version()));
+        } else {
+            Metadata.awaitModel(state, clientKey, modelPath.modelName(), modelPath.version(), onChecked);
+        }
+    }
+
+    private RestReply encodeMetadata(@Nullable ModelPath modelPath, @Nullable Failure failure) {
         if (failure != null) {
             return state.routingLoop.restReplies.encodeFailure(failure);
         }

@@ -59,10 +59,12 @@ final class AssignmentQueue {
         boolean urgent = !replica.isReady()
                 || replica.isPinned() != replica.isPinnedOnWorker()
                 || (replica.isPinned() && replica.getModel().isCritical());
+        replica.getWorker().markUnreconciled(replica.getModel().getName());
         getChanges(replica.getWorker(), urgent).replicas().add(replica);
     }
 
     void addEviction(WorkerState worker, String model, ReplicaVersion version, Eviction.Cause cause) {
+        worker.markUnreconciled(model);
         Changes changes = getChanges(worker, true);
         changes.replicas()
                 .removeIf(replica -> replica.getModel().getName().equals(model)
@@ -98,6 +100,7 @@ final class AssignmentQueue {
         if (changes != null) {
             worker.recordAssignment(++lastSequence);
             Assignment.Builder assignment = changes.assignment()
+                    .setReadsDeltas(true)
                     .setTerm(term)
                     .setSequence(lastSequence)
                     .setPolicyRevision(state.getPolicy().getRevision())

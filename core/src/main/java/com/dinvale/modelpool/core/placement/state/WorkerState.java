@@ -3,14 +3,17 @@ package com.dinvale.modelpool.core.placement.state;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.MILLISECOND;
 
+import com.dinvale.modelpool.api.ReplicaListing;
 import com.dinvale.modelpool.api.pool.WorkerLabels;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One worker's session and liveness. Unless stated otherwise, its times are those of the pause-aware clock. */
@@ -29,6 +32,11 @@ public final class WorkerState {
 
     private WorkerSpec spec;
     private @Nullable WorkerReport lastReport;
+    private ReplicaListing reportedReplicas = new ReplicaListing();
+
+    /** The models whose replicas in the state may differ from the reported ones. */
+    private Set<String> unreconciledModels = new LinkedHashSet<>();
+
     private long policyRevision;
     /** Sequence of the last assignment of this session; 0 once a report reflects it. */
     private long awaitedSequence;
@@ -74,9 +82,19 @@ public final class WorkerState {
         return cpuCount * PlacementThresholds.LOADS.startsPerCpu();
     }
 
-    /** Returns the last report of this session, if there is one. */
-    public @Nullable WorkerReport findLastReport() {
-        return lastReport;
+    /** Returns the replicas that the worker has reported in this session; null before its first report. */
+    public @Nullable ReplicaListing findReportedReplicas() {
+        return lastReport == null ? null : reportedReplicas;
+    }
+
+    void markUnreconciled(String modelName) {
+        unreconciledModels.add(modelName);
+    }
+
+    Set<String> takeUnreconciledModels() {
+        Set<String> taken = unreconciledModels;
+        unreconciledModels = new LinkedHashSet<>();
+        return taken;
     }
 
     /** Returns whether most of the worker's recent requests have waited for a CPU. */
@@ -202,6 +220,7 @@ public final class WorkerState {
         linkChangeNanos = nowNanos;
         reconciled = false;
         lastReport = null;
+        reportedReplicas = new ReplicaListing();
         awaitedSequence = 0;
         recordMessage(policyRevision, nowNanos);
         markResponsive(nowNanos);
@@ -223,7 +242,8 @@ public final class WorkerState {
     }
 
     void recordReport(WorkerReport report, long term) {
-        lastReport = report;
+        lastReport = report.toBuilder().clearReplicas().clearFailures().clearDelta().build();
+        unreconciledModels.addAll(reportedReplicas.applyReport(report));
         terminating = report.getTerminating();
         if (report.getAssignmentTerm() == term && report.getAssignmentSequence() >= awaitedSequence) {
             awaitedSequence = 0;

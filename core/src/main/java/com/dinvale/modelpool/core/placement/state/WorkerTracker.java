@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOA
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.MILLISECOND;
 
 import com.dinvale.modelpool.api.PauseAwareClock;
+import com.dinvale.modelpool.api.ReplicaListing;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Ejection;
 import com.dinvale.modelpool.api.proto.Eviction;
@@ -302,19 +303,27 @@ public final class WorkerTracker {
         }
         if (replica.isReady() && failure.getKind() != ReplicaFailure.Kind.REJECTED) {
             replica.markFailed();
+            worker.markUnreconciled(model.getName());
             state.markChanged(replica, false);
         }
     }
 
     private void reconcileReplicas(WorkerState worker) {
-        WorkerReport report = worker.findLastReport();
+        ReplicaListing reported = worker.findReportedReplicas();
         // An earlier report would undo the assignments that are on their way. The worker reports again after them.
-        if (report == null || worker.isAwaitingReport() || worker.isLost()) {
+        if (reported == null || worker.isAwaitingReport() || worker.isLost()) {
             return;
         }
         Occupancy occupancy = state.getOccupancy(worker);
-        Set<Replica> missing = new LinkedHashSet<>(occupancy.getReplicas());
-        for (ReplicaStatus status : report.getReplicasList()) {
+        boolean first = worker.markReconciled();
+        Set<String> names = worker.takeUnreconciledModels();
+        if (first) {
+            names.addAll(reported.getModels());
+            occupancy.getReplicas().forEach(replica -> names.add(replica.getModel().getName()));
+        }
+        Set<Replica> missing = new LinkedHashSet<>();
+        names.forEach(name -> missing.addAll(occupancy.getReplicas(name)));
+        for (ReplicaStatus status : reported.listReplicas(names)) {
             // A pinned replica is part of the reserve, also if its digest has since become the held canary.
             ModelState model = status.getReplicaClass() == ReplicaClass.PINNED
                     ? state.findModel(status.getModel())
@@ -327,13 +336,15 @@ public final class WorkerTracker {
             } else if (state.getPolicy().getRevision() >= Math.max(1, worker.getPolicyRevision())) {
                 assignments.addEviction(
                         worker, status.getModel(), RolloutRecords.getVersion(status), Eviction.Cause.NOT_APPROVED);
+            } else {
+                worker.markUnreconciled(status.getModel());
             }
         }
         missing.forEach(state::detachReplica);
         if (state.getLateWorkers().removeWorker(worker.getId())) {
             lastLateJoinNanos = livenessClock.getNanos();
         }
-        if (worker.markReconciled()) {
+        if (first) {
             capacityAdded = true;
             state.markChanged(worker);
         }
