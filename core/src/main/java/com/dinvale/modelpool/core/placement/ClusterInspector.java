@@ -103,9 +103,9 @@ public final class ClusterInspector {
 
     /** Describes those of {@code names} that the policy has. */
     public List<ModelView> listModels(Stream<String> names) {
-        return names.map(state::findModel)
+        return names.map(state.getPolicy()::findModel)
                 .filter(Objects::nonNull)
-                .map(model -> describeModel(model, false))
+                .map(model -> describeModel(state.describeModel(model), false))
                 .toList();
     }
 
@@ -115,8 +115,8 @@ public final class ClusterInspector {
     }
 
     public @Nullable ModelView findModel(String name) {
-        ModelState model = state.findModel(name);
-        return model == null ? null : describeModel(model, true);
+        ModelPolicy model = state.getPolicy().findModel(name);
+        return model == null ? null : describeModel(state.describeModel(model), true);
     }
 
     /** Returns the ids of the live workers that have the whole artifact on disk. */

@@ -17,6 +17,7 @@ import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.placement.reserve.Reconciler;
 import com.dinvale.modelpool.core.placement.rules.BlockRules;
+import com.dinvale.modelpool.core.placement.rules.CatalogRules;
 import com.dinvale.modelpool.core.placement.rules.DemandRules;
 import com.dinvale.modelpool.core.placement.rules.PrefetchPlan;
 import com.dinvale.modelpool.core.placement.rules.PrefetchRules;
@@ -65,6 +66,7 @@ public final class Planner {
     private final RolloutTracker rollouts;
     private final Reconciler reconciler;
     private final ColdStartQueue coldStarts;
+    private final CatalogRules catalog;
     private final PassTimer standbyTimer;
     private final PassTimer prefetchTimer;
     private final long startNanos;
@@ -74,6 +76,7 @@ public final class Planner {
     private boolean planned;
     private long lastDiscoveryNanos;
     private int expectedWorkerCount;
+    private long membershipVersion;
 
     /**
      * {@code output} sends an assignment to the worker with that id, after the policy that it relies on.
@@ -90,6 +93,7 @@ public final class Planner {
         rollouts = new RolloutTracker(state, writer, events, term);
         reconciler = new Reconciler(state, writer::applyActions);
         coldStarts = new ColdStartQueue(state, writer, models);
+        catalog = new CatalogRules(state);
         startNanos = livenessClock.getNanos();
         standbyTimer = new PassTimer(0, scheduler.getNanos());
         prefetchTimer = new PassTimer(WORK.retryNanos(), scheduler.getNanos());
@@ -113,15 +117,24 @@ public final class Planner {
 
     /** Returns a view that is valid until the next round. */
     public ClusterInspector createInspector() {
-        return new ClusterInspector(state, prefetchPlan, reconciler.createAdmission());
+        return new ClusterInspector(state, prefetchPlan.addPendingCopy(catalog.getWaitingBytes()), reconciler.createAdmission());
     }
 
     /** The first call must precede the first report. */
     public void applyPolicy(PolicySnapshot policy) {
-        writer.applyPolicy(policy);
-        rollouts.applyPolicy(policy);
-        standbyTimer.markChanged();
-        prefetchTimer.markChanged();
+        PolicySnapshot previous = state.getPolicy();
+        List<ModelState> changedModels = writer.applyPolicy(policy);
+        rollouts.applyPolicy(policy, changedModels);
+        boolean large = ClusterState.hasLargeCatalog(policy);
+        if (large && ClusterState.hasLargeCatalog(previous)) {
+            catalog.requestVisit(policy.compareModels(previous).listNames());
+        } else {
+            catalog.requestVisitOfAll();
+        }
+        if (!large || changedModels.stream().anyMatch(model -> PolicySnapshot.hasReserve(model.getPolicy()))) {
+            standbyTimer.markChanged();
+            prefetchTimer.markChanged();
+        }
     }
 
     /** Returns the source of proposed records and of routings. */
@@ -218,6 +231,8 @@ public final class Planner {
             planStandby();
         } else if (background && !periodic && prefetchTimer.isDue(state.getNanos())) {
             planPrefetches();
+        } else if (background) {
+            planCatalog();
         }
         writer.finishRound();
     }
@@ -232,7 +247,7 @@ public final class Planner {
         }
         Collection<ModelState> reserved = state.getReservedModels();
         return termNanos >= LIVENESS.discoveryNanos()
-                || state.getModels().isEmpty()
+                || state.getPolicy().getModelCount() == 0
                 || (!reserved.isEmpty()
                         && reserved.stream().allMatch(model -> state.isReserveSatisfied(model, _ -> true)));
     }
@@ -300,11 +315,18 @@ public final class Planner {
         }
     }
 
+    private void planCatalog() {
+        if (membershipVersion != workers.getMembershipVersion()) {
+            membershipVersion = workers.getMembershipVersion();
+            catalog.requestVisitOfAll();
+        }
+        catalog.planNextModels(action -> writer.applyActions(List.of(action)));
+    }
+
     private void planStandby() {
         long beginNanos = state.getNanos();
         boolean acted = false;
-        List<ModelState> candidates = new ArrayList<>(state.getActiveModels());
-        candidates.addAll(state.takeInactiveModels());
+        List<ModelState> candidates = new ArrayList<>(state.listPassModels());
         candidates.sort(Comparator.comparingInt(state::getSequence));
         for (StandbyRules.Group group : StandbyRules.listGroups(state, candidates)) {
             // The models of a group have one size, so a few without capacity show that the rest have none either.

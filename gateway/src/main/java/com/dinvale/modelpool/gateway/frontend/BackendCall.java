@@ -253,13 +253,17 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
         attachedInputs = null;
         if (inputs != null) {
             admittedHandle.submitInputs(inputs);
+        } else if (needsSignature) {
+            String digest = Metadata.resolveVersion(state, modelName, modelVersion);
+            state.backend.awaitSignature(modelName, digest, refusal -> {
+                if (refusal != null) {
+                    admittedHandle.rejectInputs(refusal);
+                } else {
+                    runOnConnection(new Admission(this, state.backend.findSignature(modelName, digest)));
+                }
+            });
         } else {
-            runOnConnection(new Admission(
-                    this,
-                    needsSignature
-                            ? state.backend.findSignature(
-                                    modelName, Metadata.resolveVersion(state, modelName, modelVersion))
-                            : null));
+            runOnConnection(new Admission(this, null));
         }
     }
 

@@ -13,6 +13,13 @@ public record PrefetchPlan(
         Map<ModelState, Readiness> readinessByModel, int pendingCopies, long pendingBytes, int parallelism) {
     public static final PrefetchPlan EMPTY = new PrefetchPlan(Map.of(), 0, 0, 0);
 
+    /** Returns this plan with a further copy of {@code sizeBytes}, unless that is 0. */
+    public PrefetchPlan addPendingCopy(long sizeBytes) {
+        return sizeBytes == 0
+                ? this
+                : new PrefetchPlan(readinessByModel, pendingCopies + 1, pendingBytes + sizeBytes, parallelism);
+    }
+
     /**
      * How ready one model is for a surge and for the loss of part of its reserve.
      *

@@ -69,7 +69,7 @@ public final class PrefetchRules {
     public PrefetchRules(ClusterState state) {
         this.state = state;
         artifacts = state.getArtifacts();
-        models = new ArrayList<>(state.getModels());
+        models = state.listPassModels();
         budget = new LoadBudget(state, LoadBudget.Rank.PREFETCH);
         state.getOccupancies().forEach(this::addWorker);
     }

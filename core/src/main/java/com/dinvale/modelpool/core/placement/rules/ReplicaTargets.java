@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.placement.rules;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.RESIDENCY;
 
+import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 
@@ -14,6 +15,10 @@ final class ReplicaTargets {
 
     /** Returns the replicas that traffic at the quota would need; 1 while the service time is unknown. */
     static int countQuotaReplicas(ClusterState state, ModelState model) {
+        if (ProcessSharing.mayShare(model.getPolicy())) {
+            // Such a model loads faster than its surge is detected.
+            return Math.min(1, model.getMaxReplicas());
+        }
         double busySlots = model.computeBusySlots(model.getPolicy().getQuotaRate());
         double sharedSlots =
                 model.getSlots().addHeadroom(busySlots) - (model.isCritical() ? model.getReserveSlots() : 0);

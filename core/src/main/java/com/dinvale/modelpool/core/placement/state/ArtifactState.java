@@ -3,25 +3,33 @@ package com.dinvale.modelpool.core.placement.state;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.TrackerRequest;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the workers have on disk or are fetching, from their messages to the tracker, and whether the store works. */
 public final class ArtifactState {
     private static final class Disk {
-        private final Set<String> cachedDigests = new LinkedHashSet<>();
+        /** The size of each artifact on disk; 0 if it was not approved when it was reported. */
+        private final Map<String, Long> bytesByDigest = new LinkedHashMap<>();
+
+        private long cachedBytes;
+
         /** The fetches that the worker has announced and not ended. */
         private final Set<String> fetchingDigests = new HashSet<>();
         /** When each recent prefetch was assigned. */
-        private final Map<String, Long> prefetchNanosByDigest = new HashMap<>();
+        private final SequencedMap<String, Long> prefetchNanosByDigest = new LinkedHashMap<>();
         /** The last prefetch, until it has ended. */
         private @Nullable ApprovedArtifact prefetch;
 
@@ -40,6 +48,12 @@ public final class ArtifactState {
     /** Returns the workers that have the whole artifact on disk. */
     public Set<WorkerState> getHolders(String digest) {
         return Collections.unmodifiableSet(holdersByDigest.getOrDefault(digest, Set.of()));
+    }
+
+    /** Returns the bytes of the worker's cache that no approved artifact uses. */
+    public long getFreeBytes(WorkerState worker) {
+        Disk disk = disks.get(worker);
+        return worker.getSpec().getCacheBytes() - (disk == null ? 0 : disk.cachedBytes);
     }
 
     /** Returns the running prefetch of {@code worker}. One that it never announces has failed to start. */
@@ -86,13 +100,15 @@ public final class ArtifactState {
 
     void recordPrefetch(WorkerState worker, ApprovedArtifact artifact, long nowNanos) {
         Disk disk = disks.computeIfAbsent(worker, _ -> new Disk());
-        disk.prefetchNanosByDigest.values().removeIf(nanos -> nowNanos - nanos >= LOADS.prefetchRetryNanos());
-        disk.prefetchNanosByDigest.put(artifact.getDigest(), nowNanos);
+        disk.prefetchNanosByDigest.putLast(artifact.getDigest(), nowNanos);
+        while (nowNanos - disk.prefetchNanosByDigest.firstEntry().getValue() >= LOADS.prefetchRetryNanos()) {
+            disk.prefetchNanosByDigest.pollFirstEntry();
+        }
         disk.prefetch = artifact;
         disk.prefetchNanos = nowNanos;
     }
 
-    void applyRequest(WorkerState worker, TrackerRequest request, long nowNanos) {
+    void applyRequest(WorkerState worker, TrackerRequest request, PolicySnapshot policy, long nowNanos) {
         Disk disk = disks.computeIfAbsent(worker, _ -> new Disk());
         request.getDroppedDigestsList().forEach(digest -> dropDigest(worker, disk, digest));
         for (String digest : request.getCachedDigestsList()) {
@@ -104,7 +120,10 @@ public final class ArtifactState {
                 prefetchDurationNanos += nowNanos - disk.prefetchNanos;
             }
             dropDigest(worker, disk, digest);
-            disk.cachedDigests.add(digest);
+            ApprovedArtifact artifact = policy.findArtifact(digest);
+            long sizeBytes = artifact == null ? 0 : artifact.getSizeBytes();
+            disk.bytesByDigest.put(digest, sizeBytes);
+            disk.cachedBytes += sizeBytes;
             holdersByDigest.computeIfAbsent(digest, _ -> new LinkedHashSet<>()).add(worker);
         }
         request.getFetchesList().forEach(fetch -> disk.fetchingDigests.add(fetch.getDigest()));
@@ -113,13 +132,13 @@ public final class ArtifactState {
     void removeWorker(WorkerState worker) {
         Disk disk = disks.remove(worker);
         if (disk != null) {
-            List.copyOf(disk.cachedDigests).forEach(digest -> dropDigest(worker, disk, digest));
+            List.copyOf(disk.bytesByDigest.keySet()).forEach(digest -> dropDigest(worker, disk, digest));
         }
     }
 
     private void dropDigest(WorkerState worker, Disk disk, String digest) {
         disk.fetchingDigests.remove(digest);
-        disk.cachedDigests.remove(digest);
+        disk.cachedBytes -= Objects.requireNonNullElse(disk.bytesByDigest.remove(digest), 0L);
         if (disk.prefetch != null && disk.prefetch.getDigest().equals(digest)) {
             disk.prefetch = null;
         }

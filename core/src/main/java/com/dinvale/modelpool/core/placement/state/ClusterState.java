@@ -6,7 +6,9 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WOR
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,7 +23,10 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The workers, models and replicas. Only this package changes them; the planning rules read them. */
+/**
+ * The workers, models and replicas. Only this package changes them; the planning rules read them. In a pool with a large
+ * catalog, a model has a state only from its first request, replica or change, unless its policy alone gives the leader work.
+ */
 public final class ClusterState {
     private final Scheduler scheduler;
     private final long termStartNanos;
@@ -35,6 +40,9 @@ public final class ClusterState {
     private final OrderedModels models = new OrderedModels();
     private final Map<ModelState, List<Replica>> replicasByModel = new HashMap<>();
     private final SequencedSet<Replica> startingReplicas = new LinkedHashSet<>();
+    /** The idle models without a replica, in the order in which they became so. Some have been used again. */
+    private final SequencedSet<ModelState> unloadedModels = new LinkedHashSet<>();
+
     private final Map<String, String> zonesByGateway = new HashMap<>();
     private PolicySnapshot policy = PolicySnapshot.NONE;
 
@@ -110,7 +118,7 @@ public final class ClusterState {
         return occupancies.get(worker.getIndex());
     }
 
-    /** Returns the models in the order of their reserves: critical ones, then the largest. Held canaries come last. */
+    /** Returns the models that have a state, in the order of their reserves: critical ones, then the largest. Held canaries come last. */
     public Collection<ModelState> getModels() {
         return models.getAll();
     }
@@ -130,7 +138,7 @@ public final class ClusterState {
         return models.getDirty();
     }
 
-    /** Returns the active models, and the others that are critical or had a canary or a failure when they became idle. */
+    /** Returns the active models, and the others that are supervised by their policy, or had a failure when they became idle. */
     public Stream<ModelState> streamNotableModels() {
         return models.streamActiveAndNotable();
     }
@@ -140,9 +148,14 @@ public final class ClusterState {
         return models.takeActive(round.index());
     }
 
-    /** Returns some of the models that are not active. Successive calls return each of them in turn. */
-    public List<ModelState> takeInactiveModels() {
-        return models.takeInactive();
+    /** Returns whether {@code policy} has too many models for a pass to visit the idle ones. */
+    public static boolean hasLargeCatalog(PolicySnapshot policy) {
+        return policy.getModelCount() > WORK.modelsPerPass();
+    }
+
+    /** Returns the models for a pass over standby replicas or prefetches, in the order of {@link #getModels}. */
+    public List<ModelState> listPassModels() {
+        return hasLargeCatalog(policy) ? models.listActiveAndNotable() : List.copyOf(models.getAll());
     }
 
     /** Returns a number that stays the same for the model, and differs by 1 between models that were added in turn. */
@@ -154,10 +167,25 @@ public final class ClusterState {
     void deactivateModel(ModelState model) {
         models.deactivateModel(
                 model,
-                model.isCritical()
+                PolicySnapshot.isSupervised(model.getPolicy())
                         || model.getRollout().getPhase() == Rollout.Phase.HALTED
                         || model.isFailingToLoad(getNanos())
                         || canariesByName.containsKey(model.getName()));
+        if (isUnloaded(model)) {
+            unloadedModels.addLast(model);
+        }
+        if (unloadedModels.size() > WORK.unloadedModelCount()) {
+            ModelState oldest = unloadedModels.removeFirst();
+            if (isUnloaded(oldest)) {
+                removeModel(oldest);
+            }
+        }
+    }
+
+    private boolean isUnloaded(ModelState model) {
+        return !models.isActive(model)
+                && getReplicas(model).isEmpty()
+                && !PolicySnapshot.isSupervised(model.getPolicy());
     }
 
     /** Has the next round visit the model. */
@@ -169,8 +197,29 @@ public final class ClusterState {
         models.markClean(model);
     }
 
+    /** Returns null if the model has no state. */
     public @Nullable ModelState findModel(String name) {
         return modelsByName.get(name);
+    }
+
+    /** Returns the state of the model, or one that describes it and is not kept. */
+    public ModelState describeModel(ModelPolicy model) {
+        ModelState known = modelsByName.get(model.getName());
+        return known != null
+                ? known
+                : new ModelState(model, RolloutRecords.getRecord(model), null, termStartNanos, getNanos());
+    }
+
+    /** Creates the state if the model has none. Returns null if the policy has no such model. */
+    @Nullable
+    ModelState openModel(String name) {
+        ModelState model = modelsByName.get(name);
+        ModelPolicy unopened = model == null ? policy.findModel(name) : null;
+        if (unopened != null) {
+            model = describeModel(unopened);
+            putModel(model);
+        }
+        return model;
     }
 
     public @Nullable ModelState findHeldCanary(String name) {
@@ -364,6 +413,7 @@ public final class ClusterState {
     void removeModel(ModelState model) {
         (model.isHeldCanary() ? canariesByName : modelsByName).remove(model.getName());
         replicasByModel.remove(model);
+        unloadedModels.remove(model);
         models.removeModel(model);
     }
 
@@ -383,10 +433,13 @@ public final class ClusterState {
                         && canary.getPolicy().getActiveDigest().equals(digest)
                         && !canary.getRollout().isServing(canary.getRollout().getVersion())
                 ? canary
-                : modelsByName.get(name);
+                : openModel(name);
     }
 
     void attachReplica(Replica replica) {
+        if (!replica.getModel().isHeldCanary() && !modelsByName.containsKey(replica.getModel().getName())) {
+            putModel(replica.getModel());
+        }
         getOccupancy(replica.getWorker()).addReplica(replica);
         replicasByModel
                 .computeIfAbsent(replica.getModel(), _ -> new ArrayList<>())

@@ -272,7 +272,7 @@ public final class ImpairmentTracker {
         worker.setImpaired(impaired);
         events.addWorkerEvent(worker, impaired ? "impaired" : "recovered", message);
         state.markChanged(worker);
-        state.getModels().forEach(ModelState::retrySearches);
+        state.getDirtyModels().forEach(ModelState::retrySearches);
     }
 
     private Examination suspectWorker(WorkerState worker) {

@@ -21,7 +21,7 @@ public final class ModelTracker {
     /** Returns the model, or null if the policy has none of that name. */
     public @Nullable ModelState applyDemand(String gatewayId, ModelDemand demand, long intervalNanos) {
         long nowNanos = state.getNanos();
-        ModelState model = state.findModel(demand.getModel());
+        ModelState model = state.openModel(demand.getModel());
         if (model == null) {
             return null;
         }

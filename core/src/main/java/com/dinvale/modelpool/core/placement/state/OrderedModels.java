@@ -50,9 +50,9 @@ final class OrderedModels {
             .limit(WORK.getRoundsPerPass())
             .toList();
 
-    private final SequencedSet<ModelState> inactive = new LinkedHashSet<>();
+    private final Set<ModelState> inactive = new HashSet<>();
 
-    /** The inactive models that operators see in the summary. */
+    /** The inactive models that operators see in the summary, and that every pass visits. */
     private final Set<ModelState> notable = new LinkedHashSet<>();
 
     private @Nullable ModelState largest;
@@ -72,6 +72,12 @@ final class OrderedModels {
 
     Collection<ModelState> getDirty() {
         return Collections.unmodifiableCollection(dirty.values());
+    }
+
+    List<ModelState> listActiveAndNotable() {
+        return streamActiveAndNotable()
+                .sorted(Comparator.comparing(model -> Objects.requireNonNull(keys.get(model)), ORDER))
+                .toList();
     }
 
     Stream<ModelState> streamActiveAndNotable() {
@@ -164,22 +170,12 @@ final class OrderedModels {
 
     /** Returns the active models whose turn is in the round with {@code roundIndex}, and makes them dirty. */
     List<ModelState> takeActive(int roundIndex) {
-        List<ModelState> taken = takeNext(
-                activeByRound.get(Math.floorMod(roundIndex, activeByRound.size())),
-                WORK.modelsPerPass() / activeByRound.size());
+        SequencedSet<ModelState> members = activeByRound.get(Math.floorMod(roundIndex, activeByRound.size()));
+        List<ModelState> taken = members.stream()
+                .limit(WORK.modelsPerPass() / activeByRound.size())
+                .toList();
+        taken.forEach(members::addLast);
         taken.forEach(this::markDirty);
-        return taken;
-    }
-
-    /** Returns the inactive models whose turn is in this pass. */
-    List<ModelState> takeInactive() {
-        return takeNext(inactive, WORK.modelsPerPass());
-    }
-
-    /** Returns up to {@code count} of {@code models}. Successive calls return each of them in turn. */
-    private static List<ModelState> takeNext(SequencedSet<ModelState> models, int count) {
-        List<ModelState> taken = models.stream().limit(count).toList();
-        taken.forEach(models::addLast);
         return taken;
     }
 }

@@ -50,7 +50,8 @@ public final class PlacementThresholds {
             /* pauseFactor= */ 10,
 
             /* deferralRoundCount= */ 64,
-            /* modelsPerPass= */ 1000);
+            /* modelsPerPass= */ 1000,
+            /* unloadedModelCount= */ 20_000);
     public static final Repacking REPACKING = new Repacking(
             /* maxChainLength= */ 3,
             /* visitsPerSearch= */ 40_000,
@@ -191,7 +192,8 @@ public final class PlacementThresholds {
      * @param pauseFactor the next pass over standby replicas or prefetches begins after this multiple of the time of the
      *     last, or after its square if that found nothing to do
      * @param deferralRoundCount changes that are not urgent reach every worker within this many rounds
-     * @param modelsPerPass bounds the unchanged models that one pass plans, and those without demand whose standby replicas it plans
+     * @param modelsPerPass bounds the unchanged models that one pass plans. A pool with more models leaves its idle ones out
+     * @param unloadedModelCount such a pool remembers the measurements of this many models without a replica
      */
     public record Work(
             long roundNanos,
@@ -205,7 +207,8 @@ public final class PlacementThresholds {
             int pauseFactor,
 
             int deferralRoundCount,
-            int modelsPerPass) {
+            int modelsPerPass,
+            int unloadedModelCount) {
 
         /** Standby replicas, and each active model that has not changed, are planned once in this many rounds. */
         public int getRoundsPerPass() {

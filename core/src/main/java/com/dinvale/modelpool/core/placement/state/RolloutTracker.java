@@ -55,10 +55,9 @@ public final class RolloutTracker {
                         || (!gateway.getQuotaSuspended() && !messageNanosByGateway.containsKey(gateway.getId()))));
     }
 
-    /** Must follow each policy that the state has been given. */
-    public void applyPolicy(PolicySnapshot policy) {
-        for (ModelPolicy changed : policy.compareModels(appliedPolicy).changed()) {
-            ModelState model = Objects.requireNonNull(state.findModel(changed.getName()));
+    /** Must follow each policy that the state has been given, with the models that it has changed. */
+    public void applyPolicy(PolicySnapshot policy, List<ModelState> changedModels) {
+        for (ModelState model : changedModels) {
             Stream.concat(Stream.of(model), Stream.ofNullable(state.findHeldCanary(model.getName())))
                     .forEach(this::logPhase);
             publishRouting(model);
@@ -86,9 +85,16 @@ public final class RolloutTracker {
 
     /** Returns the routings for a gateway's new session: of the models with a choice of versions, or of {@code all}. */
     public List<ModelRouting> listRoutings(boolean all) {
-        return state.getModels().stream()
-                .filter(model -> !model.isHeldCanary() && (all || RolloutRecords.hasVersionChoice(model.getPolicy())))
-                .flatMap(model -> Stream.ofNullable(model.getHistory().findRouting()))
+        Stream<ModelState> models = all
+                ? appliedPolicy.listModels().stream().map(state::describeModel)
+                : state.getModels().stream()
+                        .filter(model -> !model.isHeldCanary() && RolloutRecords.hasVersionChoice(model.getPolicy()));
+        return models.map(model -> Objects.requireNonNullElseGet(
+                        model.getHistory().findRouting(),
+                        () -> RolloutRecords.createRouting(model.getPolicy())
+                                .setTerm(term)
+                                .setSequence(++lastSequence)
+                                .build()))
                 .map(routing -> routing.toBuilder()
                         .setPolicyRevision(appliedPolicy.getRevision())
                         .build())

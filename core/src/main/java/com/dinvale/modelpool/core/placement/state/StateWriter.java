@@ -146,14 +146,16 @@ public final class StateWriter {
         assignments.addEviction(replica.getWorker(), name, replica.getVersion(), cause);
     }
 
-    public void applyPolicy(PolicySnapshot next) {
+    /** Returns the models whose state has been created or changed. */
+    public List<ModelState> applyPolicy(PolicySnapshot next) {
         ModelChanges changes = next.compareModels(state.getPolicy());
         for (String name : changes.listRemovedNames()) {
             Stream.of(state.findModel(name), state.findHeldCanary(name))
                     .filter(Objects::nonNull)
                     .forEach(this::removeModel);
         }
-        changes.changed().forEach(this::applyModel);
+        List<ModelState> changed =
+                selectModels(next, changes).stream().map(this::applyModel).toList();
         state.setPolicy(next);
         Set<String> cordoned = Set.copyOf(next.getSettings().getCordonedWorkersList());
         for (Occupancy occupancy : state.getOccupancies()) {
@@ -166,6 +168,21 @@ public final class StateWriter {
             }
         }
         assignments.flushUrgent();
+        return changed;
+    }
+
+    /** Returns the models of {@code next} that need a new or changed state. */
+    private List<ModelPolicy> selectModels(PolicySnapshot next, ModelChanges changes) {
+        PolicySnapshot previous = state.getPolicy();
+        if (!ClusterState.hasLargeCatalog(next)) {
+            return ClusterState.hasLargeCatalog(previous) ? next.listModels() : changes.changed();
+        }
+        // A gateway of release 0.4.0 learns the versions of a changed model only from the leader's state.
+        return previous.getModelCount() == 0
+                ? next.listSupervisedModels()
+                : changes.changed().stream()
+                        .filter(model -> PolicySnapshot.isSupervised(model) || previous.hasModel(model.getName()))
+                        .toList();
     }
 
     private void removeModel(ModelState model) {
@@ -174,7 +191,7 @@ public final class StateWriter {
         state.removeModel(model);
     }
 
-    private void applyModel(ModelPolicy policy) {
+    private ModelState applyModel(ModelPolicy policy) {
         ModelState known = state.findModel(policy.getName());
 
         RolloutRecord record = RolloutRecords.getRecord(policy);
@@ -197,6 +214,7 @@ public final class StateWriter {
                     .filter(replica -> replica.getDigest().equals(policy.getCanaryDigest()))
                     .forEach(replica -> moveReplica(replica, held));
         }
+        return model;
     }
 
     private ModelState updateModel(

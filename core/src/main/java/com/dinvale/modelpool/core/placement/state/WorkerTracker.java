@@ -43,6 +43,7 @@ public final class WorkerTracker {
     /** The only workers whose liveness a round checks. The removal of a worker keeps the order of the other indexes. */
     private final Set<WorkerState> doubtfulWorkers = new TreeSet<>(Comparator.comparingInt(WorkerState::getIndex));
 
+    private long membershipVersion;
     private long lastJoinNanos;
     private long lastLateJoinNanos;
     private boolean capacityAdded;
@@ -60,6 +61,11 @@ public final class WorkerTracker {
         assignments = writer.getAssignments();
         lastJoinNanos = livenessClock.getNanos();
         lastLateJoinNanos = lastJoinNanos;
+    }
+
+    /** Returns a number that changes whenever a worker has joined, has returned or is lost. */
+    public long getMembershipVersion() {
+        return membershipVersion;
     }
 
     public ImpairmentTracker getImpairments() {
@@ -138,7 +144,7 @@ public final class WorkerTracker {
             restoreWorker(worker);
         }
         if (message.hasTracker()) {
-            state.getArtifacts().applyRequest(worker, message.getTracker(), state.getNanos());
+            state.getArtifacts().applyRequest(worker, message.getTracker(), state.getPolicy(), state.getNanos());
         } else if (message.hasWorkerReport()) {
             // The report would undo what has not been sent, so that goes first and the worker reports again.
             assignments.flushWorker(worker);
@@ -232,6 +238,7 @@ public final class WorkerTracker {
         WorkerState worker = occupancy.getWorker();
         assignments.flushWorker(worker);
         worker.markLost();
+        membershipVersion++;
         events.addWorkerEvent(
                 worker, "lost", cause + "; it had " + occupancy.getReplicas().size() + " replicas");
         for (Replica replica : occupancy.getReplicas()) {
@@ -326,7 +333,7 @@ public final class WorkerTracker {
         for (ReplicaStatus status : reported.listReplicas(names)) {
             // A pinned replica is part of the reserve, also if its digest has since become the held canary.
             ModelState model = status.getReplicaClass() == ReplicaClass.PINNED
-                    ? state.findModel(status.getModel())
+                    ? state.openModel(status.getModel())
                     : state.findOwner(status.getModel(), status.getDigest());
             if (status.getState() == ReplicaState.DRAINING) {
                 continue;
@@ -346,6 +353,7 @@ public final class WorkerTracker {
         }
         if (first) {
             capacityAdded = true;
+            membershipVersion++;
             state.markChanged(worker);
         }
     }
