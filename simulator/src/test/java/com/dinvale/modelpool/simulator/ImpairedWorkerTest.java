@@ -10,6 +10,7 @@ import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
 import com.dinvale.modelpool.core.placement.Planner;
 import com.dinvale.modelpool.core.placement.state.EventLog;
 import com.dinvale.modelpool.core.placement.state.PlacementEvent;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -270,9 +271,15 @@ class ImpairedWorkerTest {
             faultEnded = false;
             flapLinks(List.of(gray), world.gateways, SECOND, 100 * MILLISECOND);
             // The worker is empty after its first impairment, so another one's ejection has to start the probes.
-            world.workers.getLast().setPaused(true);
+            WorkerNode busiest = world.workers.stream()
+                    .filter(worker -> !worker.equals(gray))
+                    .max(Comparator.comparingLong(worker -> Objects.requireNonNull(worker.getCore())
+                            .getEndpoint()
+                            .getTotalServiceNanos()))
+                    .orElseThrow();
+            busiest.setPaused(true);
             world.time.advanceBy(SECOND);
-            world.workers.getLast().setPaused(false);
+            busiest.setPaused(false);
             world.time.advanceBy(5 * SECOND);
             faultEnded = true;
             world.time.advanceBy((probationSeconds - 1) * SECOND);

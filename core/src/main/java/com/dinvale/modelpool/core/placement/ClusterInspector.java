@@ -4,7 +4,6 @@ import com.dinvale.modelpool.api.ReplicaListing;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
-import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.placement.reserve.ReserveAdmission;
 import com.dinvale.modelpool.core.placement.rules.PrefetchPlan;
@@ -162,8 +161,7 @@ public final class ClusterInspector {
                     && occupancy.getReplicas().isEmpty();
         }
         return state.getModels().stream()
-                .filter(model -> report == null
-                        || report.getModels().contains(model.getName()))
+                .filter(model -> report == null || report.getModels().contains(model.getName()))
                 .allMatch(model -> state.isReserveSatisfied(model, replica -> replica.isEstablished(state.getNanos()))
                         && (model.getSlots().getBusySlots() == 0
                                 || state.countReplicas(model, Replica::isServing) > 0));

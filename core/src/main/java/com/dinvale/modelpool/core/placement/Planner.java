@@ -13,7 +13,6 @@ import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.ReplicaState;
-import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.placement.reserve.Reconciler;
 import com.dinvale.modelpool.core.placement.rules.BlockRules;
@@ -117,7 +116,8 @@ public final class Planner {
 
     /** Returns a view that is valid until the next round. */
     public ClusterInspector createInspector() {
-        return new ClusterInspector(state, prefetchPlan.addPendingCopy(catalog.getWaitingBytes()), reconciler.createAdmission());
+        return new ClusterInspector(
+                state, prefetchPlan.addPendingCopy(catalog.getWaitingBytes()), reconciler.createAdmission());
     }
 
     /** The first call must precede the first report. */
@@ -195,6 +195,10 @@ public final class Planner {
     /** Returns how many models the next round visits, apart from those whose periodic turn it is. */
     int countDirtyModels() {
         return state.getDirtyModels().size();
+    }
+
+    int countModelStates() {
+        return state.getModels().size();
     }
 
     public void planRound() {

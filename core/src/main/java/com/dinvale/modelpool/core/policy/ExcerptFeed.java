@@ -27,7 +27,9 @@ public final class ExcerptFeed {
     private static final int MAX_PREFETCH_COUNT = 8;
 
     private final Deque<List<String>> prefetchedModels = new ArrayDeque<>();
-    private final Set<String> modelNames = new LinkedHashSet<>();
+    /** The models of the latest prefetches, and of the assignments that the last report does not reflect. */
+    private Set<String> unreportedNames = new LinkedHashSet<>();
+
     private final boolean sendsDifferences;
     private final ReplicaListing reportedReplicas = new ReplicaListing();
     private Assignment lastAssignment = Assignment.getDefaultInstance();
@@ -51,11 +53,10 @@ public final class ExcerptFeed {
         }
         if (report.getAssignmentTerm() == lastAssignment.getTerm()
                 && report.getAssignmentSequence() >= lastAssignment.getSequence()) {
-            modelNames.clear();
-            prefetchedModels.forEach(modelNames::addAll);
+            unreportedNames = new LinkedHashSet<>();
+            prefetchedModels.forEach(unreportedNames::addAll);
         }
         reportedReplicas.applyReport(report);
-        modelNames.addAll(reportedReplicas.getModels());
     }
 
     /** Returns the excerpt to send; null if the worker has {@code policy}, it is in flight, or no report has arrived. */
@@ -69,17 +70,20 @@ public final class ExcerptFeed {
 
     private PolicyExcerpt createExcerpt(PolicySnapshot policy, List<String> assignedNames) {
         PolicySnapshot previous = base;
+        Set<String> reportedNames = reportedReplicas.getModels();
         Set<String> changedNames = previous == null || previous.getRevision() < workerRevision
                 ? null
-                : policy.findChangedNames(previous, modelNames.size() + MAX_PREFETCH_COUNT);
+                : policy.findChangedNames(previous, reportedNames.size() + unreportedNames.size() + MAX_PREFETCH_COUNT);
         if (reported) {
             sentRevision = policy.getRevision();
             base = sendsDifferences && workerRevision <= sentRevision ? policy : null;
         }
         if (previous == null || changedNames == null) {
-            return policy.createExcerpt(modelNames);
+            return policy.createExcerpt(Stream.concat(unreportedNames.stream(), reportedNames.stream())
+                    .distinct()
+                    .toList());
         }
-        changedNames.retainAll(modelNames);
+        changedNames.removeIf(name -> !reportedNames.contains(name) && !unreportedNames.contains(name));
         changedNames.addAll(assignedNames);
         return policy.createExcerpt(changedNames).toBuilder()
                 .setBaseRevision(previous.getRevision())
@@ -101,7 +105,7 @@ public final class ExcerptFeed {
             assignedNames.addAll(prefetchedModels.getLast());
         }
         assignment.getReplicasList().forEach(replica -> assignedNames.add(replica.getModel()));
-        modelNames.addAll(assignedNames);
+        unreportedNames.addAll(assignedNames);
         return assignment.toBuilder()
                 .setPolicyExcerpt(createExcerpt(policy, assignedNames))
                 .build();

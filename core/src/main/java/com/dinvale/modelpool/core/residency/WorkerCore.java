@@ -19,10 +19,8 @@ import com.dinvale.modelpool.core.slots.SlotScheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** A whole worker without I/O: its policy, replicas, slots and dispatch endpoint. */
 public final class WorkerCore<P> {
@@ -195,8 +193,9 @@ public final class WorkerCore<P> {
     }
 
     private void publishChanges() {
-        ReplicaDelta delta =
-                ReplicaDelta.newBuilder().addAllModels(residency.takeChangedModels()).build();
+        ReplicaDelta delta = ReplicaDelta.newBuilder()
+                .addAllModels(residency.takeChangedModels())
+                .build();
         publishTable(delta);
         Set<String> changedModels =
                 reportedReplicas.applyUpdate(listReplicas(delta, true), delta).keySet();

@@ -5,7 +5,6 @@ import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHO
 import com.dinvale.modelpool.api.ReplicaListing;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
-import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import java.util.List;

@@ -8,7 +8,6 @@ import com.dinvale.modelpool.api.proto.Ejection;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.LinkedWorker;
 import com.dinvale.modelpool.api.proto.ModelRouting;
-import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaState;
@@ -89,7 +88,10 @@ public final class WorkerConnection<P> {
         session = new WorkerSession<>(context, channel, connections::size, this::onClosed);
         relay = new PolicyRelay(context, session, listing);
         linkProbe = new LinkProbe(
-                workerId, context, session, () -> replicasByProbeId.values().forEach(ready -> ready.replica.health.markSuspect()));
+                workerId,
+                context,
+                session,
+                () -> replicasByProbeId.values().forEach(ready -> ready.replica.health.markSuspect()));
         connections.add(this);
         host.onLinkOpened(linkProbe);
     }
@@ -238,7 +240,8 @@ public final class WorkerConnection<P> {
                 received.toBuilder().setWorkerId(workerId).clearMachineId().clearReplicas();
         for (ReplicaStatus status : received.getReplicasList()) {
             ReplicaStatus.Builder shared = status.toBuilder();
-            ModelRoute<P> route = routes.findRoute(status.getModel());
+            ModelRoute<P> route =
+                    status.getShared() ? routes.findRoute(status.getModel()) : routes.openRoute(status.getModel());
             ApprovedArtifact approval =
                     route == null ? null : context.getPolicy().findApproval(status.getModel(), status.getDigest());
             if (route != null && approval != null) {
@@ -255,7 +258,11 @@ public final class WorkerConnection<P> {
     private void applyTable(ReplicaTable received) {
         ReplicaTable previous = Objects.requireNonNullElse(table, ReplicaTable.getDefaultInstance());
         int previousExclusiveCount = exclusiveSlotCount;
-        table = received.toBuilder().clearReplicas().clearRoutings().clearDelta().build();
+        table = received.toBuilder()
+                .clearReplicas()
+                .clearRoutings()
+                .clearDelta()
+                .build();
         Set<String> changedModels = new LinkedHashSet<>();
         listing.applyUpdate(received.getReplicasList(), received.hasDelta() ? received.getDelta() : null)
                 .forEach((model, replaced) -> {
@@ -382,7 +389,9 @@ public final class WorkerConnection<P> {
         @Override
         public void onProbeOverdue(long sentNanos) {
             if (session.isSilentSince(sentNanos)) {
-                replicasByProbeId.values().forEach(ready -> ready.replica.health.markUnresponsive("the worker did not answer a probe"));
+                replicasByProbeId
+                        .values()
+                        .forEach(ready -> ready.replica.health.markUnresponsive("the worker did not answer a probe"));
                 session.startLivenessCheck();
             } else {
                 replica.health.markUnresponsive("the model process did not answer a probe");

@@ -16,8 +16,6 @@ import com.dinvale.modelpool.api.proto.ProbeReply;
 import com.dinvale.modelpool.api.proto.Progress;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.proto.ReplicaCrash;
-import com.dinvale.modelpool.api.proto.ReplicaState;
-import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
 import com.dinvale.modelpool.api.proto.ResultReady;
 import com.dinvale.modelpool.api.proto.Started;

@@ -185,10 +185,10 @@ final class SimulatedGateway implements RouterHost<String> {
             this.worker = worker;
             WorkerConnection<String> opened = router.connectWorker(worker.id, this);
             connection = opened;
-            session = worker.core
-                    .getEndpoint()
-                    .openSession((message, payload) ->
-                            transmitPacket(() -> opened.onMessage(message, Objects.requireNonNullElse(payload, ""))));
+            session = worker.core.getEndpoint().openSession((message, payload) -> {
+                pool.listedReplicaCount += message.getReplicaTable().getReplicasCount();
+                transmitPacket(() -> opened.onMessage(message, Objects.requireNonNullElse(payload, "")));
+            });
         }
 
         private void transmitPacket(Runnable delivery) {

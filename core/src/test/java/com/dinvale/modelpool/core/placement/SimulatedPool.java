@@ -125,6 +125,8 @@ final class SimulatedPool {
 
     int prefetchCount;
     int evictionCount;
+    /** The entries of all reports and replica tables that workers have sent. */
+    int listedReplicaCount;
 
     Consumer<ControllerMessage> gatewayMessageListener = _ -> {};
     LongSupplier receiveLagNanos = () -> 0;

@@ -184,7 +184,12 @@ final class SimulatedWorker {
                 pool.evictionCount += assignment.getEvictionsCount();
                 if (pool.excerptNames != null) {
                     applyPolicy(
-                            pool.policy, assignment.getReplicasList().stream().map(DesiredReplica::getModel));
+                            pool.policy,
+                            Stream.concat(
+                                    assignment.getReplicasList().stream().map(DesiredReplica::getModel),
+                                    assignment.getPrefetchesList().stream()
+                                            .flatMap(artifact ->
+                                                    pool.policy.listApprovingModels(artifact.getDigest()).stream())));
                 }
                 core.applyAssignment(assignment);
             }
@@ -211,6 +216,7 @@ final class SimulatedWorker {
     }
 
     private boolean sendReport(WorkerReport report) {
+        pool.listedReplicaCount += report.getReplicasCount();
         report.getFailuresList().stream()
                 .filter(failure -> failure.getKind() == ReplicaFailure.Kind.REJECTED)
                 .forEach(failure -> pool.rejections.add(id + " " + failure.getModel() + ": " + failure.getMessage()));

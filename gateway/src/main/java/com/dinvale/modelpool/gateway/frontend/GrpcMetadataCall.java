@@ -105,7 +105,8 @@ final class GrpcMetadataCall implements RequestListener {
 
     private void requestAnswer(byte[] message) {
         pendingAnswerCount++;
-        client.awaitBackend(receiver -> method.answerMessage(client.state, clientKey, message, receiver), this::writeAnswer);
+        client.awaitBackend(
+                receiver -> method.answerMessage(client.state, clientKey, message, receiver), this::writeAnswer);
     }
 
     private void writeAnswer(GrpcMethod.Answer answer) {

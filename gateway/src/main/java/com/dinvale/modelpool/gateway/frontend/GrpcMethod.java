@@ -59,18 +59,24 @@ enum GrpcMethod {
         try {
             switch (this) {
                 case SERVER_LIVE ->
-                    receiver.accept(new Reply(ServerLiveResponse.newBuilder().setLive(true).build()));
+                    receiver.accept(new Reply(
+                            ServerLiveResponse.newBuilder().setLive(true).build()));
                 case SERVER_READY ->
                     receiver.accept(new Reply(ServerReadyResponse.newBuilder()
                             .setReady(state.backend.isReady())
                             .build()));
                 case HEALTH_CHECK, HEALTH_WATCH ->
-                    receiver.accept(answerHealth(state, HealthCheckRequest.parseFrom(message).getService()));
+                    receiver.accept(answerHealth(
+                            state, HealthCheckRequest.parseFrom(message).getService()));
                 case SERVER_METADATA, REFLECTION -> {
                     Failure failure = Metadata.checkServer(state, clientKey);
-                    receiver.accept(failure != null
-                            ? new Refusal(failure)
-                            : new Reply(this == REFLECTION ? GrpcReflection.answerRequest(message) : Metadata.SERVER));
+                    receiver.accept(
+                            failure != null
+                                    ? new Refusal(failure)
+                                    : new Reply(
+                                            this == REFLECTION
+                                                    ? GrpcReflection.answerRequest(message)
+                                                    : Metadata.SERVER));
                 }
                 // The three requests have the same fields.
                 case MODEL_READY, MODEL_METADATA, MODEL_CONFIG -> {
@@ -78,7 +84,8 @@ enum GrpcMethod {
                     Consumer<@Nullable Failure> onChecked = failure ->
                             receiver.accept(failure != null ? new Refusal(failure) : answerModel(state, request));
                     if (this == MODEL_READY) {
-                        onChecked.accept(Metadata.checkModel(state, clientKey, request.getName(), request.getVersion()));
+                        onChecked.accept(
+                                Metadata.checkModel(state, clientKey, request.getName(), request.getVersion()));
                     } else {
                         Metadata.awaitModel(state, clientKey, request.getName(), request.getVersion(), onChecked);
                     }

@@ -141,10 +141,11 @@ public final class CatalogRules {
                 continue;
             }
             ModelState model = state.describeModel(policy);
-            boolean fetched = state.countReplicas(model, replica -> replica.getDigest().equals(artifact.getDigest())) > 0
-                    || state.getOccupancies().stream()
-                            .anyMatch(occupancy -> artifacts.wasPrefetchedRecently(
-                                    occupancy.getWorker(), artifact.getDigest(), state.getNanos()));
+            boolean fetched =
+                    state.countReplicas(model, replica -> replica.getDigest().equals(artifact.getDigest())) > 0
+                            || state.getOccupancies().stream()
+                                    .anyMatch(occupancy -> artifacts.wasPrefetchedRecently(
+                                            occupancy.getWorker(), artifact.getDigest(), state.getNanos()));
             visitCount += state.getOccupancies().size();
             if (!fetched
                     && !startOnNextWorker(

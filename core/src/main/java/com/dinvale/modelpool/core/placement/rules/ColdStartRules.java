@@ -14,7 +14,6 @@ import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.Shortfall;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -83,20 +82,22 @@ public final class ColdStartRules {
     public List<Action> planModel(ModelState model, long sinceNanos, boolean admitted) {
         long slackNanos = Math.max(0, model.getPolicy().getDeadlineNanos() - model.getLoadNanos());
         long limitNanos = sinceNanos + (long) (slackNanos * LOADS.maxQueueSlackShare());
-        boolean mayWait = model.hasLightDemand() && state.getNanos() - limitNanos < 0;
-        ReplicaRequest request = createRequest(model, new ReplicaRequest.ColdStart(sinceNanos, limitNanos, !mayWait));
+        ReplicaRequest request =
+                createRequest(model, new ReplicaRequest.ColdStart(sinceNanos, limitNanos, !model.hasLightDemand()));
         if (!mustWait(request)) {
             WorkerSearch search = searchWorkers(request);
-            boolean stuck = search.getActions().isEmpty() && !search.isFailing() && !search.isDeferred();
+            // A scan takes one position from the busy models at most, and then reuses it.
+            if (isStuck(search) && model.hasLightDemand() && search.getVictims().getFreshCount() == 0) {
+                search =
+                        searchWorkers(createRequest(model, new ReplicaRequest.ColdStart(sinceNanos, limitNanos, true)));
+            }
+            boolean stuck = isStuck(search);
             boolean awaitsVictim = stuck
                     && state.getNanos() - limitNanos < 0
                     && search.getVictims().isVictimExpected();
             if (awaitsVictim) {
                 victimGapNanos = (state.estimateLoadNanos(model) + LIVENESS.propagationNanos())
                         / Math.max(1, search.getVictims().getFreshCount());
-            } else if (stuck && mayWait) {
-                search =
-                        searchWorkers(createRequest(model, new ReplicaRequest.ColdStart(sinceNanos, limitNanos, true)));
             }
             boolean placed = !search.getActions().isEmpty();
             if (placed || !(awaitsVictim || search.isDeferred() || (stuck && discovering))) {
@@ -114,6 +115,10 @@ public final class ColdStartRules {
                 model, Purpose.DEMAND, queued ? PendingCause.DEFERRED : PendingCause.OVERLOADED));
     }
 
+    private static boolean isStuck(WorkerSearch search) {
+        return search.getActions().isEmpty() && !search.isFailing() && !search.isDeferred();
+    }
+
     private static ReplicaRequest createRequest(ModelState model, ReplicaRequest.ColdStart coldStart) {
         return new ReplicaRequest(
                 model, model.getRollout().getSafeVersion(), ReplicaClass.ELASTIC, Purpose.DEMAND, coldStart);
@@ -126,9 +131,7 @@ public final class ColdStartRules {
                 && request.version()
                         .getRuntime()
                         .equals(waitingRequest.version().getRuntime())
-                && (request.model().hasLightDemand() || !waitingRequest.model().hasLightDemand())
-                && (victimGapNanos == 0
-                        || !Objects.requireNonNull(request.coldStart()).evictsBusyReplicas());
+                && (request.model().hasLightDemand() || !waitingRequest.model().hasLightDemand());
     }
 
     private WorkerSearch searchWorkers(ReplicaRequest request) {

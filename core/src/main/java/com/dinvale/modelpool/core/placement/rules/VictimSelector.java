@@ -11,7 +11,6 @@ import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
-import com.dinvale.modelpool.core.placement.state.DemandEstimator;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Occupancy;
 import com.dinvale.modelpool.core.placement.state.Replica;
@@ -36,7 +35,7 @@ public final class VictimSelector {
         STANDBY,
         /** The only replica of a model whose session has ended. */
         IDLE,
-        /** The only replica of a model that has few requests, compared with the requesting one. */
+        /** The only replica of a model that has few requests, or has paused for longer than it takes to load. */
         RARE,
         BUSY
     }
@@ -257,19 +256,18 @@ public final class VictimSelector {
         if (coldStart == null) {
             return null;
         }
-        boolean rare = requestCount <= maxRareCount
+        boolean yields = (requestCount <= maxRareCount || coldStart.evictsBusyReplicas())
                 && model.getPriorityRank() <= request.model().getPriorityRank();
         // Models that would each miss a request during their own reload gain nothing by taking turns.
-        boolean yields = rare
-                && model.getDemand().getRate(DemandEstimator.Rate.OFFERED, nowNanos) * state.estimateLoadNanos(model)
-                        < SECOND;
-        if (yields && silentNanos >= quietNanos) {
+        long pauseNanos = Math.max(quietNanos, state.estimateLoadNanos(model));
+        if (yields && silentNanos >= pauseNanos) {
             return Kind.RARE;
         }
-        freshCount += (yields || requestCount <= RESIDENCY.hysteresis()) && readyAgeNanos < 2 * quietNanos ? 1 : 0;
+        freshCount += requestCount <= RESIDENCY.hysteresis() && readyAgeNanos < 2 * quietNanos ? 1 : 0;
         idleExpected |= replica.isReady()
                 && reuse.getLastRequestNanos() - coldStart.sinceNanos() < DEMAND.windowNanos()
-                && (yields ? quietNanos : idleNanos) - silentNanos <= coldStart.limitNanos() - nowNanos;
+                && (yields ? Math.min(pauseNanos, idleNanos) : idleNanos) - silentNanos
+                        <= coldStart.limitNanos() - nowNanos;
         return null;
     }
 

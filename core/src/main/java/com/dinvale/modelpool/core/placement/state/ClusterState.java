@@ -437,7 +437,8 @@ public final class ClusterState {
     }
 
     void attachReplica(Replica replica) {
-        if (!replica.getModel().isHeldCanary() && !modelsByName.containsKey(replica.getModel().getName())) {
+        if (!replica.getModel().isHeldCanary()
+                && !modelsByName.containsKey(replica.getModel().getName())) {
             putModel(replica.getModel());
         }
         getOccupancy(replica.getWorker()).addReplica(replica);

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * without a reserve, so that its replicas never count toward the reserve.
  */
 public final class ModelState {
-    private record Outcome(PendingCause cause, long sinceNanos, long searchNanos, long retryNanos) {}
+    /** {@code light} says that the search was for light demand, which may evict less and has less of the budget. */
+    private record Outcome(PendingCause cause, long sinceNanos, long searchNanos, long retryNanos, boolean light) {}
 
     private final boolean heldCanary;
     private final DemandEstimator demand;
@@ -268,7 +269,7 @@ public final class ModelState {
     /** Returns whether the last search failed too recently to be repeated. */
     public boolean isSearchDelayed(Purpose purpose, long nowNanos) {
         Outcome outcome = outcomes.get(purpose);
-        return outcome != null && nowNanos - outcome.retryNanos() < 0;
+        return outcome != null && nowNanos - outcome.retryNanos() < 0 && (!outcome.light() || hasLightDemand());
     }
 
     /** Returns whether a search has left replicas pending at or after {@code nanos}. */
@@ -292,7 +293,14 @@ public final class ModelState {
         if (cause == PendingCause.NONE) {
             outcomes.remove(purpose);
         } else {
-            outcomes.put(purpose, new Outcome(cause, nowNanos - ageNanos, nowNanos, nowNanos + delayNanos));
+            outcomes.put(
+                    purpose,
+                    new Outcome(
+                            cause,
+                            nowNanos - ageNanos,
+                            nowNanos,
+                            nowNanos + delayNanos,
+                            purpose == Purpose.DEMAND && hasLightDemand()));
         }
     }
 

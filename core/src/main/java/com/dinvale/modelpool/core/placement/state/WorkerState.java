@@ -242,7 +242,8 @@ public final class WorkerState {
     }
 
     void recordReport(WorkerReport report, long term) {
-        lastReport = report.toBuilder().clearReplicas().clearFailures().clearDelta().build();
+        lastReport =
+                report.toBuilder().clearReplicas().clearFailures().clearDelta().build();
         unreconciledModels.addAll(reportedReplicas.applyReport(report));
         terminating = report.getTerminating();
         if (report.getAssignmentTerm() == term && report.getAssignmentSequence() >= awaitedSequence) {

@@ -326,7 +326,9 @@ public final class WorkerTracker {
         Set<String> names = worker.takeUnreconciledModels();
         if (first) {
             names.addAll(reported.getModels());
-            occupancy.getReplicas().forEach(replica -> names.add(replica.getModel().getName()));
+            occupancy
+                    .getReplicas()
+                    .forEach(replica -> names.add(replica.getModel().getName()));
         }
         Set<Replica> missing = new LinkedHashSet<>();
         names.forEach(name -> missing.addAll(occupancy.getReplicas(name)));
