@@ -1,4 +1,5 @@
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.LatencyHistogram;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
@@ -181,6 +182,13 @@ public final class SyntheticNodes {
         }
 
         @Override
+        public NodeMessage.Builder createHeartbeat() {
+            // As often as a real worker, which reports every 2 s.
+            ThreadLocalRandom random = ThreadLocalRandom.current();
+            return random.nextInt(8) == 0 ? NodeMessage.newBuilder().setBusySlots(random.nextFloat(2)) : NodeMessage.newBuilder();
+        }
+
+        @Override
         public NodeHello createHello() {
             return hello;
         }
@@ -321,10 +329,16 @@ public final class SyntheticNodes {
             for (Traffic entry : traffic) {
                 int count = drawPoisson(entry.rate() * intervalNanos / 1e9);
                 if (count > 0) {
-                    report.addModels(ModelDemand.newBuilder()
+                    long serviceNanos = (long) (entry.serviceMillis() * MILLISECOND);
+                    LatencyHistogram latencies = new LatencyHistogram();
+                    for (int index = 0; index < count; index++) {
+                        latencies.addLatency(serviceNanos + (long) (ThreadLocalRandom.current().nextExponential() * serviceNanos / 4));
+                    }
+                    ModelDemand.Builder demand = report.addModelsBuilder()
                             .setModel(entry.model())
                             .setOfferedCount(count)
-                            .setServiceNanos((long) (entry.serviceMillis() * MILLISECOND)));
+                            .setServiceNanos(serviceNanos);
+                    latencies.forEachEntry(demand::addLatencyCounts);
                 }
             }
             link.send(NodeMessage.newBuilder().setDemandReport(report));

@@ -19,6 +19,7 @@ import time
 import urllib.request
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -140,8 +141,27 @@ def measure_threads(cluster: Cluster, leader_index: int, seconds: float) -> str:
     fetch_count = sum(cluster.read_column(FETCHES))
     time.sleep(seconds)
     used = cluster.read_cpu_nanos(leader_index) - earlier
-    shares = ", ".join(f"{name} {used[name] / seconds / 1e9:.0%}" for name in ("controller", "links"))
+    shares = ", ".join(f"{name} {used[name] / seconds / 1e9:.1%}" for name in ("controller", "links", "history"))
     return f"busy: {shares}; {(sum(cluster.read_column(FETCHES)) - fetch_count) / seconds:.0f} fetches/s"
+
+
+def measure_consoles(cluster: Cluster, leader_index: int) -> str:
+    """Sends the calls of ten consoles for 10 s."""
+    paths = ["overview", "overview?range_seconds=3600", "traffic?search=1", "traffic/receipt-triage-0", "utilization"]
+
+    def poll_path(index: int) -> float:
+        start = time.monotonic() + index / 4
+        durations = []
+        for due in (start + 2.5 * count for count in range(4)):
+            time.sleep(max(0, due - time.monotonic()))
+            sent = time.monotonic()
+            cluster.fetch_json(leader_index, paths[index % len(paths)])
+            durations.append(time.monotonic() - sent)
+        return max(durations)
+
+    with ThreadPoolExecutor(10) as executor:
+        durations = executor.map(poll_path, range(10))
+        return f"{measure_threads(cluster, leader_index, 10)}; slowest reply {max(durations):.2f} s"
 
 
 def measure_surge(cluster: Cluster, leader_index: int) -> str:
@@ -205,6 +225,7 @@ def main() -> None:
             leader_index = cluster.find_leader_index()
             print(f"start: {measure_threads(cluster, leader_index, 30)}", flush=True)
             print(f"steady: {measure_threads(cluster, leader_index, 10)}", flush=True)
+            print(f"ten consoles: {measure_consoles(cluster, leader_index)}", flush=True)
             print(f"surge: {measure_surge(cluster, leader_index)}", flush=True)
             print(f"after the surge: {measure_threads(cluster, leader_index, 10)}", flush=True)
             for index in range(options.failovers):
