@@ -105,6 +105,7 @@ function openPage() {
   document.title = `${modelName || section} · modelpool`;
   document.querySelectorAll("nav a").forEach((link) => (link.ariaCurrent = link.hash === `#/${section}` ? "page" : null));
   findElement("main").append(...page.elements);
+  findElement("#updated").textContent = "Loading…";
   pollers = [
     new Poller(REFRESH_MILLIS, (poller) => updatePage(page, poller)),
     ...(page.panels ?? []).map((panel) => new Poller(PANEL_REFRESH_MILLIS, () => updatePanel(panel))),

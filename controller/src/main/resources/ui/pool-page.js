@@ -11,13 +11,14 @@ export function createPoolPage() {
   const problems = createElement("div");
   const trafficCharts = new ChartGrid();
   const criticalHeading = createElement("h1");
+  const capacityHeading = createElement("h1");
   const criticalCharts = new ChartGrid();
   const capacityCharts = new ChartGrid();
   const footer = createNote();
   return {
     elements: [
       figures, problems, trafficCharts.element, criticalHeading, criticalCharts.element,
-      createElement("h1", "Capacity"), capacityCharts.element, footer,
+      capacityHeading, capacityCharts.element, footer,
     ],
     fetchData: (rangeSeconds) => fetchJson(["overview"], { range_seconds: rangeSeconds }),
     showData(overview, rangeSeconds) {
@@ -34,6 +35,7 @@ export function createPoolPage() {
       );
       criticalCharts.update(traffic.time, rangeSeconds, traffic.critical_models.map(({ model, points }) =>
         createLatencyEntry([createModelLink(model.name), createHealthBadge(model)], model, points)));
+      updateChildren(capacityHeading, "Capacity");
       capacityCharts.update(traffic.time, rangeSeconds, Object.entries(traffic.capacity_by_zone).map((entry) => createCapacityEntry(...entry)));
       updateChildren(footer, `The leader is ${overview.leader}, at revision ${overview.revision}. The charts begin at ${formatTime(traffic.time.start_unix_ms)}; a new leader starts them again.`);
     },

@@ -44,14 +44,16 @@ export function createWorkersPage(parameters, refreshPage) {
       updateMap(map, workers);
       const selected = selectWorkers(workers);
       const replicas = new Map(Object.entries(replicasByWorker));
+      // The selection may have changed since the request.
+      const shown = selectWorkers(workers.filter((worker) => replicas.has(worker.id)));
       updateChildren(
         cards,
         createNote(
-          `${formatNumber(Math.min(CARD_COUNT, selected.length))} of ${formatCount(selected.length, "worker")}. Replicas are `,
+          `${formatNumber(shown.length)} of ${formatCount(selected.length, "worker")}. Replicas are `,
           ["pinned", "elastic", "standby"].map((name) => createElement(`span.replica.${name}`, name)),
           createElement("span.replica.elastic.unready", "not ready"),
         ),
-        createElement("div.workers", selected.slice(0, CARD_COUNT).map((worker) => createWorkerCard(worker, replicas.get(worker.id) ?? []))),
+        createElement("div.workers", shown.map((worker) => createWorkerCard(worker, replicas.get(worker.id)))),
       );
     },
   };

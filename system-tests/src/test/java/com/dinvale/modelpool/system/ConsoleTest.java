@@ -105,7 +105,11 @@ class ConsoleTest {
                     "live\\s*2");
 
             openLink(browser, "models/triage");
-            waitForText(browser::readText, "p99\\s*[\\d.,]+ ms", "worker-0\\s+pinned\\s+ready");
+            waitForText(
+                    browser::readText,
+                    "p99\\s*[\\d.,]+ ms",
+                    "worker-0\\s+pinned\\s+ready",
+                    "printed nothing|Newest first");
             assertThat(browser.evaluateScript("document.querySelectorAll('canvas').length")
                             .asInt())
                     .isEqualTo(3);
@@ -156,6 +160,17 @@ class ConsoleTest {
                 "triage +critical +(\\S+ +){5}0 +[\\d.]+ +[\\d.]+ ",
                 "limited +standard +(\\S+ +){5}[1-9]");
         waitForText(() -> cluster.runCommand("workers", "list").requireSuccess(), "worker-0 +live +2 +\\d+% +\\d+%");
+    }
+
+    @Test
+    void statusOmitsThePoolsFiguresForALimitedToken() {
+        String tokenFile = directory.resolve("limited.token").toString();
+        cluster.runCommand(
+                        "tokens", "create", "team", "--role", "view", "--models", "triage", "--secret-file", tokenFile)
+                .requireSuccess();
+        assertThat(cluster.runCommand("status", "--token-file", tokenFile).requireSuccess())
+                .contains("triage")
+                .doesNotContain("limited");
     }
 
     @Test

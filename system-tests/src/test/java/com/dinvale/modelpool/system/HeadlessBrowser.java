@@ -140,10 +140,10 @@ final class HeadlessBrowser implements AutoCloseable {
 
     /** Returns once no process writes to the profile directory. */
     @Override
-    public void close() {
+    public void close() throws IOException {
         List<ProcessHandle> descendants = process.descendants().toList();
-        // After SIGTERM, Chromium deletes its temporary directory.
-        process.destroy();
+        // At the end of its input, Chromium deletes its temporary directory and exits.
+        process.getOutputStream().close();
         process.onExit().completeOnTimeout(process, 10, TimeUnit.SECONDS).join();
         process.destroyForcibly().onExit().join();
         descendants.forEach(ProcessHandle::destroyForcibly);

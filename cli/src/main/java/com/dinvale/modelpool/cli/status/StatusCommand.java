@@ -132,7 +132,7 @@ public final class StatusCommand extends AdminCommand {
                         .map(model -> encodeUriPart(model.path("name").asString()))
                         .collect(Collectors.joining(",", "names=", ""));
         Map<String, ObjectNode> cells = new TreeMap<>();
-        for (JsonNode model : fetchIfSupported(client, "/v1/traffic?" + query).path("models")) {
+        for (JsonNode model : fetchIfAvailable(client, "/v1/traffic?" + query).path("models")) {
             JsonNode recent = model.path("recent");
             double errorRate = recent.path("failure_rates")
                     .valueStream()
@@ -149,10 +149,12 @@ public final class StatusCommand extends AdminCommand {
         return cells;
     }
 
-    /** Returns a missing node if the leader is of release 0.4.0, which lacks {@code path}. */
-    static JsonNode fetchIfSupported(AdminClient client, String path) {
+    /** Returns a missing node if the token is limited to some models, or the leader is of release 0.4.0. */
+    static JsonNode fetchIfAvailable(AdminClient client, String path) {
         AdminReply reply = client.sendRequest("GET", path, null);
-        return reply.status() == 404 ? JsonNodeFactory.instance.missingNode() : reply.requireSuccess();
+        return reply.status() == 403 || reply.status() == 404
+                ? JsonNodeFactory.instance.missingNode()
+                : reply.requireSuccess();
     }
 
     private static String formatMillis(JsonNode millis) {

@@ -30,7 +30,7 @@ public final class WorkersCommand {
         @Override
         protected void runCommand(AdminClient client) {
             JsonNode workers = fetchWorkers(client);
-            Map<String, JsonNode> utilizations = StatusCommand.fetchIfSupported(client, "/v1/utilization")
+            Map<String, JsonNode> utilizations = StatusCommand.fetchIfAvailable(client, "/v1/utilization")
                     .path("workers")
                     .valueStream()
                     .collect(Collectors.toMap(worker -> worker.path("id").asString(), worker -> worker));

@@ -144,7 +144,7 @@ final class ConsoleRoutes {
         ClusterInspector.Summary summary = placement.getSummary();
         return source.readHistory(history -> history.rankModels(
                 (names.isEmpty()
-                                ? policy.listModels().stream().map(ModelPolicy::getName)
+                                ? policy.listModelNames().stream()
                                 : names.stream().distinct().filter(name -> policy.findModel(name) != null))
                         .filter(name -> name.contains(search)),
                 limit,

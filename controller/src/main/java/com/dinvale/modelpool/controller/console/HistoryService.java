@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -26,8 +27,8 @@ import java.util.function.Function;
 public final class HistoryService implements LeaderService, ConsoleRoutes.Source {
     private static final long BATCH_PERIOD_NANOS = 100_000_000;
 
-    /** While the thread has this many tasks, reports are dropped, so that they cannot fill the heap. */
-    private static final int MAX_QUEUED_TASKS = 20;
+    /** While the thread is this many batches behind, further ones are dropped, so that they cannot fill the heap. */
+    private static final int MAX_QUEUED_BATCHES = 50;
 
     private final LeaderContext context;
     private final PlacementService placement;
@@ -35,6 +36,7 @@ public final class HistoryService implements LeaderService, ConsoleRoutes.Source
     private final long startNanos;
     private final Scheduler.Timer timer;
     private final PoolHistory history = new PoolHistory(System.currentTimeMillis());
+    private final Semaphore batchPermits = new Semaphore(MAX_QUEUED_BATCHES);
     private final Map<String, Float> busySlotsByWorker = new HashMap<>();
 
     /** Its thread ends when it is idle, which is soon after the term. */
@@ -80,8 +82,11 @@ public final class HistoryService implements LeaderService, ConsoleRoutes.Source
         if (!reports.isEmpty()) {
             List<DemandReport> batch = reports;
             reports = new ArrayList<>();
-            if (executor.getQueue().size() < MAX_QUEUED_TASKS) {
-                executor.execute(() -> batch.forEach(history::addReport));
+            if (batchPermits.tryAcquire()) {
+                executor.execute(() -> {
+                    batchPermits.release();
+                    batch.forEach(history::addReport);
+                });
             }
         }
         long nextStep = TimeUnit.NANOSECONDS.toSeconds(context.getScheduler().getNanos() - startNanos)
