@@ -7,7 +7,7 @@
     cost.py MODELS mlp trees --max-batch-size 64 --interfaces grpc json binary java proxy-grpc proxy-json --tls
     cost.py MODELS minilm-384 page --threads 4
 
-Needs a JDK 25, onnx, onnxruntime, tritonclient and Pillow; mlp, trees and python need no download. The first CPU runs the
+Needs a JDK 25, onnx, onnxruntime, tritonclient and Pillow; mlp, trees, python and program need no download. The first CPU runs the
 client, the proxy, the controller and the store, the second the gateway, and the others a worker. With fewer CPUs than
 threads + 2, the worker has them all. Runs at saturation alternate with the model in-process, at batch size 1, and the
 table has the medians. CPU times leave out the JIT compilers, and the total leaves out the client. The latency is that of one
@@ -29,33 +29,16 @@ from pathlib import Path
 from typing import Any
 
 import python_program
+from cpu_time import list_descendants, read_cpu_seconds
 from local_cluster import Cluster, bind_process, restart_node, start_cluster, wait_until
 from models import WORKLOADS, prepare_workload
 
 INTERFACES = ("grpc", "json", "binary", "java", "proxy-grpc", "proxy-json", "proxy-binary")
 SERVER_PARTS = ("gateway", "worker", "model", "proxy")
+RUNTIMES = {".onnx": "onnx", ".py": "python", ".zip": "process"}
 PAUSE_SECONDS = 0.005
 WARM_COMPILER_SHARE = 0.04
 Report = dict[str, float]
-
-
-def list_descendants(process_id: int) -> list[int]:
-    children: list[int] = []
-    for thread in Path(f"/proc/{process_id}/task").glob("*"):
-        with contextlib.suppress(OSError):
-            children += map(int, (thread / "children").read_text().split())
-    return children + [descendant for child in children for descendant in list_descendants(child)]
-
-
-def read_cpu_seconds(process_ids: list[int]) -> dict[tuple[str, bool], float]:
-    """Returns the CPU time of each thread, by its id and whether it is a JIT compiler."""
-    seconds = {}
-    for process_id in process_ids:
-        for thread in Path(f"/proc/{process_id}/task").glob("*"):
-            with contextlib.suppress(OSError):
-                is_compiler = "Compiler" in (thread / "comm").read_text()
-                seconds[thread.name, is_compiler] = int((thread / "schedstat").read_text().split()[0]) / 1e9
-    return seconds
 
 
 class Generator:
@@ -128,7 +111,7 @@ class Benchmark:
     key: str
 
     def deploy_model(self, name: str, file: Path) -> None:
-        model = {"name": name, "runtime": "onnx" if file.suffix == ".onnx" else "process", "memory": "2GiB"}
+        model = {"name": name, "runtime": RUNTIMES[file.suffix], "memory": "2GiB"}
         settings: dict[str, Any] = {"approved_digests": list(self.cluster.push_artifacts(file).values())}
         settings |= {"quota": {"rate": 10**6}, "reserve": {"replicas": 1}}
         settings |= {"threads": self.arguments.threads} if self.arguments.threads > 1 else {}

@@ -75,10 +75,14 @@ def write_forest(file: Path, tree_count: int = 1500, seed: int = 0) -> None:
     write_graph(file, [node], [])
 
 
+def write_class(file: Path) -> None:
+    file.write_text(Path(python_program.__file__).read_text())
+
+
 def write_program(file: Path) -> None:
     with zipfile.ZipFile(file, "w") as archive:
-        archive.write(python_program.__file__, "model.py")
-        archive.writestr("modelpool.json", json.dumps({"protocol_version": 1, "command": ["python3", "model.py"]}))
+        archive.write(python_program.__file__, "server.py")
+        archive.writestr("modelpool.json", json.dumps({"protocol_version": 1, "command": ["python3", "server.py"]}))
 
 
 def create_features(random: np.random.Generator) -> Tensors:
@@ -112,7 +116,8 @@ class Workload:
 WORKLOADS = {
     "mlp": Workload("mlp.onnx", write_perceptron, create_features, 1024, 256),
     "trees": Workload("trees.onnx", write_forest, create_features, 1024, 256),
-    "python": Workload("python.zip", write_program, create_features, 1024, 256),
+    "python": Workload("python.py", write_class, create_features, 1024, 256),
+    "program": Workload("program.zip", write_program, create_features, 1024, 256),
     "minilm": Workload(MINILM, None, lambda random: create_tokens(random, 8, 64), 32, 8),
     "minilm-384": Workload(MINILM, None, lambda random: create_tokens(random, 384, 384), 4, 4),
     "image": Workload(DETECTION, None, lambda random: create_page(random, 224, 224), 8, 8),

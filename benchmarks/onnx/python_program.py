@@ -1,4 +1,4 @@
-"""The workload python: a perceptron in plain Python, served by one process for each connection."""
+"""A perceptron in plain Python: as a class for the workload python, and with a server of its own for program."""
 
 import array
 import json
@@ -7,6 +7,9 @@ import os
 import random
 import signal
 import socket
+from typing import Any
+
+import numpy as np
 
 FEATURE_COUNT = 32
 UNIT_COUNT = 48
@@ -21,6 +24,11 @@ METADATA = {
 
 def predict_row(features: list[float]) -> float:
     return sum(math.tanh(sum(a * b for a, b in zip(unit, features, strict=True))) for unit in WEIGHTS)
+
+
+class Model:
+    def predict(self, inputs: Any, context: Any) -> dict[str, Any]:
+        return {"y": np.array([[predict_row(row)] for row in inputs["x"].tolist()], np.float32)}
 
 
 def answer_inference(body: bytes, json_length: int) -> object:

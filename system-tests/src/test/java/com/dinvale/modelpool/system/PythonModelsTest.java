@@ -1,0 +1,67 @@
+package com.dinvale.modelpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Deploys a model of each Python format, and checks its answers with {@code tritonclient}. The variable {@code
+ * MODELPOOL_TEST_PYTHON_PREFIX} names an environment with the libraries, which every user can read; {@code .ci/run} creates it.
+ */
+class PythonModelsTest {
+    private static final String UNPRIVILEGED_ID = "65534";
+
+    private static String runCommand(List<String> prefix, Object... arguments) {
+        return CommandResult.runCommand(Stream.concat(prefix.stream(), Stream.of(arguments).map(Object::toString))
+                        .toList())
+                .requireSuccess();
+    }
+
+    @Test
+    void eachFormatGivesItsLibrarysAnswersToAnUnprivilegedCluster(@TempDir Path directory) throws IOException {
+        String prefix = System.getenv("MODELPOOL_TEST_PYTHON_PREFIX");
+        assumeTrue(prefix != null, "needs MODELPOOL_TEST_PYTHON_PREFIX");
+        Path scripts = TestCluster.CHECKOUT.resolve("system-tests/src/test/python");
+        Path models = Files.createDirectory(directory.resolve("models"));
+        // An installation that is still under way holds this lock.
+        runCommand(List.of("flock", "--shared", prefix + ".lock"), prefix + "/bin/python", scripts.resolve("build_python_models.py"), models);
+        // The checkout may be in a directory that only its owner can enter.
+        Path home = Files.createDirectory(directory.resolve("installation"));
+        for (String name : List.of("BUILD", "COMMIT", "bin", "conf", "lib")) {
+            runCommand(List.of("cp", "-a"), TestCluster.INSTALLATION.home().resolve(name), home);
+        }
+        List<String> modelpool = new ArrayList<>();
+        if (System.getProperty("user.name").equals("root")) {
+            runCommand(List.of("chown", "-hR", UNPRIVILEGED_ID + ":" + UNPRIVILEGED_ID), directory);
+            modelpool.addAll(List.of("setpriv", "--reuid", UNPRIVILEGED_ID, "--regid", UNPRIVILEGED_ID, "--clear-groups"));
+        }
+        modelpool.addAll(List.of(
+                "env",
+                "--chdir=" + models,
+                "HOME=" + directory,
+                "PATH=" + prefix + "/bin:" + System.getenv("PATH"),
+                "MODELPOOL_AUTO_TRAIN=false",
+                home.resolve("bin/modelpool").toString()));
+        Path cluster = directory.resolve("cluster");
+        try {
+            runCommand(modelpool, "up", "--dir", cluster, "--empty", "--controllers=1", "--gateways=1", "--workers=1",
+                    "--worker-slots=2", "--worker-memory=8GiB", "--worker-max-models=8");
+
+            String output = runCommand(
+                    List.of("python3", scripts.resolve("check_python_models.py").toString(), models.toString(), cluster.toString()),
+                    modelpool.toArray());
+
+            assertThat(output).contains("6 models gave their libraries' answers");
+        } finally {
+            runCommand(modelpool, "down", "--dir", cluster);
+        }
+    }
+}
