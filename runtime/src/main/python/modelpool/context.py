@@ -15,7 +15,7 @@ import numpy as np
 from modelpool import InferenceError
 from modelpool.tensors import Tensors, decode_tensors, encode_tensors
 
-READY, REQUEST, RESULT, INVALID_INPUT, FAILED, OUT_OF_MEMORY, DEPENDENCY_FAILED, CALLS, JOINED = range(9)
+READY, REQUEST, RESULT, INVALID_INPUT, FAILED, OUT_OF_MEMORY, DEPENDENCY_FAILED, CALLS, JOINED, SEQUENCE = range(10)
 HEADER = struct.Struct("<IIQq")
 BUFFER_BYTES = 128 << 10
 
@@ -39,6 +39,7 @@ class Channel:
         self.connection = connection
         self.buffer = memoryview(bytearray(BUFFER_BYTES))
         self.start = self.end = 0
+        self.has_called = False
 
         # A model may call others from threads of its own, but only during the request that `context` belongs to.
         self.lock = threading.Lock()
@@ -125,6 +126,7 @@ class Context:
         with channel.lock:
             if channel.context is not self:
                 raise RuntimeError("the request of this context has ended")
+            channel.has_called = True
             parts = [part for _, call_parts in encoded_calls for part in call_parts]
             channel.send_frame(CALLS, encode_json([header for header, _ in encoded_calls]), parts)
             for _ in encoded_calls:

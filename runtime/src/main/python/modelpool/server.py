@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import contextlib
 import os
+import select
 import socket
 import sys
+import time
 import traceback
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -25,6 +27,12 @@ if TYPE_CHECKING:
     from modelpool.formats import LoadedModel
 
 ADAPTER_DIRECTORY = str(Path(__file__).parent.parent)
+
+# The worker expects a sequence to take at most 2 ms.
+MAX_SEQUENCE_SECONDS = 0.003
+
+# The kind, the text and the parts of the payload of a frame.
+Reply = tuple[int, bytes, list[bytes]]
 
 
 def describe_error(error: BaseException) -> bytes:
@@ -52,33 +60,56 @@ def serve_requests(connection: socket.socket, model: LoadedModel, forked: bool) 
     if forked and "numpy.random" in sys.modules:
         sys.modules["numpy.random"].seed()
     channel = context.Channel(connection)
-    channel.send_frame(context.READY, context.encode_json({"pid": os.getpid(), "forked": forked, **model.metadata}))
+    pipe_reader, pipe_writer = os.pipe()
+    identity = {"pid": os.getpid(), "pipe": pipe_reader, "forked": forked}
+    channel.send_frame(context.READY, context.encode_json({**identity, **model.metadata}))
     with contextlib.suppress(EOFError, ConnectionError):
         while True:
-            serve_request(channel, model)
+            kind, text, payload, deadline_nanos = channel.receive_frame()
+            if kind == context.SEQUENCE:
+                channel.send_frame(*run_sequence(channel, model, payload, pipe_writer))
+            else:
+                channel.send_frame(*run_request(channel, model, text, payload, deadline_nanos))
+            del payload
 
 
-def serve_request(channel: context.Channel, model: LoadedModel) -> None:
-    _, text, payload, deadline_nanos = channel.receive_frame()
+def run_sequence(channel: context.Channel, model: LoadedModel, frames: memoryview, pipe_writer: int) -> Reply:
+    """Returns the reply to the last request that it runs. The replica sends any remaining ones again."""
+    header, offset, end_time = context.HEADER, 0, time.monotonic() + MAX_SEQUENCE_SECONDS
+    channel.has_called = False
+    while True:
+        _, text_bytes, payload_bytes, deadline_nanos = header.unpack_from(frames, offset)
+        start = offset + header.size + text_bytes
+        text, offset = frames[start - text_bytes : start].tobytes(), start + payload_bytes
+        kind, text, parts = reply = run_request(channel, model, text, frames[start:offset], deadline_nanos)
+        payload_bytes = sum(map(len, parts))
+        # A call has overwritten the frames.
+        if offset == len(frames) or channel.has_called or time.monotonic() > end_time:
+            return reply
+        if header.size + len(text) + payload_bytes > select.PIPE_BUF:
+            return reply
+        os.write(pipe_writer, b"".join((header.pack(kind, len(text), payload_bytes, 0), text, *parts)))
+
+
+def run_request(
+    channel: context.Channel, model: LoadedModel, text: bytes, payload: memoryview, deadline_nanos: int
+) -> Reply:
     channel.context = request_context = context.Context(channel, text, deadline_nanos)
-    parts: list[bytes] = []
     try:
-        inputs = decode_tensors(payload)
-        del payload
-        parts = encode_tensors(model.predict(inputs, request_context))
+        parts = encode_tensors(model.predict(decode_tensors(payload), request_context))
         parameters = request_context.response_parameters
-        kind, text = context.RESULT, context.encode_json(parameters) if parameters else b""
+        return context.RESULT, context.encode_json(parameters) if parameters else b"", parts
     except InferenceError as error:
-        kind, text = context.DEPENDENCY_FAILED, str(error).encode()
+        return context.DEPENDENCY_FAILED, str(error).encode(), []
     except ValueError as error:
-        kind, text = context.INVALID_INPUT, describe_error(error)
+        return context.INVALID_INPUT, describe_error(error), []
     except MemoryError:
-        kind, text = context.OUT_OF_MEMORY, b""
+        return context.OUT_OF_MEMORY, b"", []
     except context.JoinedRequestsError:
-        kind, text = context.FAILED, b"joined requests cannot call another model"
+        return context.FAILED, b"joined requests cannot call another model", []
     except (Exception, SystemExit) as error:
         traceback.print_exc()
-        kind, text = context.FAILED, describe_error(error)
-    with channel.lock:
-        channel.context = None
-        channel.send_frame(kind, text, parts if kind == context.RESULT else ())
+        return context.FAILED, describe_error(error), []
+    finally:
+        with channel.lock:
+            channel.context = None

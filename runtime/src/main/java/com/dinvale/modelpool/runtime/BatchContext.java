@@ -65,14 +65,19 @@ final class BatchContext {
         return tenant;
     }
 
+    /** Returns when request {@code index} is stopped, or 0 if the batch does not say. */
+    long getStopNanos(int index) {
+        return trailer.hasRemaining() ? trailer.getLong(index * Long.BYTES) : 0;
+    }
+
     /** Returns when the running request is stopped; for joined ones, the last, because the batch goes on until then. */
     long getStopNanos() {
         if (!trailer.hasRemaining()) {
             return System.nanoTime() + WARM_UP_TIMEOUT_NANOS;
         }
-        long stopNanos = trailer.getLong(Math.max(0, runningIndex) * Long.BYTES);
+        long stopNanos = getStopNanos(Math.max(0, runningIndex));
         for (int index = 1; isJoined() && index < requestCount; index++) {
-            stopNanos += Math.max(0, trailer.getLong(index * Long.BYTES) - stopNanos);
+            stopNanos += Math.max(0, getStopNanos(index) - stopNanos);
         }
         return stopNanos;
     }

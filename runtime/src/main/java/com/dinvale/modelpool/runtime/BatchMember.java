@@ -20,6 +20,7 @@ final class BatchMember implements Model.OutputSink {
     private final ByteBuffer input;
     private final Model.OutputSink sink;
     private final BooleanSupplier startPermit;
+    private final long stopNanos;
     private @Nullable TensorBatch request;
     private @Nullable Throwable error;
 
@@ -27,11 +28,12 @@ final class BatchMember implements Model.OutputSink {
     private @Nullable List<Long> checksums;
 
     BatchMember(ByteBuffer input, Model.OutputSink sink) {
-        this(input, sink, () -> true);
+        this(input, sink, () -> true, 0);
     }
 
     /** {@code startPermit} is asked before each run alone, and refuses it if the batch has given this request up. */
-    BatchMember(ByteBuffer input, Model.OutputSink sink, BooleanSupplier startPermit) {
+    BatchMember(ByteBuffer input, Model.OutputSink sink, BooleanSupplier startPermit, long stopNanos) {
+        this.stopNanos = stopNanos;
         this.startPermit = startPermit;
         this.input = input;
         this.sink = sink;
@@ -62,14 +64,27 @@ final class BatchMember implements Model.OutputSink {
     /** {@code observer} must pass the outputs on to this member. */
     void runAlone(Model model, RequestControl control, Model.OutputSink observer) {
         try {
-            control.throwIfCancelled();
-            if (!startPermit.getAsBoolean()) {
-                throw new CancellationException("the batch was split");
+            if (tryStart(control)) {
+                model.runInference(getRequest(), control, observer);
             }
-            model.runInference(getRequest(), control, observer);
         } catch (RuntimeException | LinkageError | OutOfMemoryError e) {
             error = e;
         }
+    }
+
+    /** Makes this the batch's running request. Returns false, and sets the error, if its outcome is no longer needed. */
+    boolean tryStart(RequestControl control) {
+        boolean cancelled = control.isCancelled();
+        if (!cancelled && startPermit.getAsBoolean()) {
+            return true;
+        }
+        error = new CancellationException(cancelled ? "the request was cancelled" : "the batch was split");
+        return false;
+    }
+
+    /** Returns when the worker stops this request of a Python model, on the monotonic clock. */
+    long getStopNanos() {
+        return stopNanos;
     }
 
     /** Throws nothing: outputs that cannot be sent fail only this request. */

@@ -35,6 +35,7 @@ public final class Linux {
     private static final int MIN_NICE = -20;
 
     private static final int CLOCK_PROCESS_CPUTIME_ID = 2;
+    static final int O_NONBLOCK = 0x800;
     private static final int O_CLOEXEC = 0x80000;
     private static final int F_SETLEASE = 1024;
     private static final int F_RDLCK = 0;
@@ -183,9 +184,13 @@ public final class Linux {
 
     /** Returns a descriptor of a file or directory, which {@link #closeDescriptor} closes. */
     public static int openReadOnly(Path path) throws IOException {
+        return openReadOnly(path, 0);
+    }
+
+    static int openReadOnly(Path path, int flags) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = callFunction(
-                    findFunction("open"), arena.allocateFrom(path.toString()).address(), O_CLOEXEC, 0);
+                    findFunction("open"), arena.allocateFrom(path.toString()).address(), O_CLOEXEC | flags, 0);
             if (descriptor < 0) {
                 throw new IOException("cannot open " + path);
             }

@@ -1,5 +1,8 @@
 package com.dinvale.modelpool.runtime;
 
+import java.nio.file.Path;
+import java.lang.foreign.MemorySegment;
+import com.dinvale.modelpool.api.Libc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.OperationFailedException;
@@ -22,7 +25,7 @@ import java.util.concurrent.TimeUnit;
  * deadline of a request on the monotonic clock, the UTF-8 text, and the payload, which has tensors as in a {@link TensorBatch}.
  */
 final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable {
-    /** From the adapter, first: JSON with the model's metadata, {@code pid}, {@code forked} and {@code checked}. */
+    /** From the adapter, first: JSON with the model's metadata, {@code pid}, {@code pipe}, {@code forked} and {@code checked}. */
     static final int READY = 0;
 
     /** To the adapter: JSON with {@code tenant}, {@code outputs} and {@code parameters}, and the inputs. */
@@ -47,8 +50,13 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
     /** To the adapter: the request consists of several, and so cannot make a call. */
     static final int JOINED = 8;
 
+    /** To the adapter: the payload has the frames of a {@link PythonSequence}. */
+    private static final int SEQUENCE = 9;
+
     private static final int HEADER_BYTES = 24;
     private static final int BUFFER_BYTES = 128 << 10;
+    static final int MAX_SEQUENCE_BYTES = BUFFER_BYTES - HEADER_BYTES;
+    private static final MemorySegment READ = Libc.findFunction("read");
 
     /** Text is decoded on the small heap. */
     private static final int MAX_TEXT_BYTES = 1 << 20;
@@ -59,10 +67,26 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
     /** Its payload is valid until the next call of the interpreter. */
     record Frame(int kind, String text, ByteBuffer payload) {}
 
+    @SuppressWarnings("ArrayRecordComponent") // It is neither compared nor hashed.
+    record Request(byte[] text, List<Tensor> inputs, long deadlineNanos, int payloadBytes) {
+        Request(byte[] text, List<Tensor> inputs, long deadlineNanos) {
+            this(text, inputs, deadlineNanos, TensorBatch.getEncodedSize(inputs));
+        }
+
+        int getFrameBytes() {
+            return HEADER_BYTES + text.length + payloadBytes;
+        }
+
+        private void writeFrame(ByteBuffer target) {
+            TensorBatch.encodeTensors(inputs, writeHeader(target, REQUEST, text, payloadBytes, deadlineNanos));
+        }
+    }
+
     private final UnixSocket socket;
     private final NativeBlock buffer = new NativeBlock(BUFFER_BYTES);
     private final List<NativeBlock> largeFrames = new ArrayList<>(0);
     private int pid;
+    private int pipeDescriptor = -1;
     private long replacementNanos;
 
     /** Identifies the running request; 0 for none. This and the next are guarded by the lock of this object. */
@@ -86,6 +110,7 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         }
         JsonObject metadata = JsonParser.parseString(frame.text).getAsJsonObject();
         pid = metadata.get("pid").getAsInt();
+        pipeDescriptor = Linux.openReadOnly(Path.of("/proc/" + pid + "/fd/" + metadata.get("pipe").getAsInt()), Linux.O_NONBLOCK);
         replacementNanos = metadata.get("forked").getAsBoolean()
                 ? MIN_REPLACEMENT_NANOS
                 : Math.max(MIN_REPLACEMENT_NANOS, System.nanoTime() - startNanos);
@@ -128,13 +153,38 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         }
     }
 
-    void sendRequest(byte[] text, List<Tensor> inputs, long deadlineNanos) throws IOException {
-        int payloadBytes = TensorBatch.getEncodedSize(inputs);
-        int frameBytes = HEADER_BYTES + text.length + payloadBytes;
+    void sendRequest(Request request) throws IOException {
+        int frameBytes = request.getFrameBytes();
         NativeBlock frame = frameBytes <= BUFFER_BYTES ? buffer : allocateLargeFrame(frameBytes);
-        TensorBatch.encodeTensors(inputs, writeHeader(frame, REQUEST, text, payloadBytes, deadlineNanos));
+        request.writeFrame(frame.bytes.clear());
         socket.sendBytes(frame.address, frameBytes);
         freeLargeFrames();
+    }
+
+    /** The frames of {@code requests} have at most {@link #MAX_SEQUENCE_BYTES}. */
+    void sendSequence(List<Request> requests) throws IOException {
+        ByteBuffer frame = buffer.bytes.clear().position(HEADER_BYTES);
+        for (Request request : requests) {
+            request.writeFrame(frame);
+        }
+        int frameBytes = frame.position();
+        writeHeader(frame.clear(), SEQUENCE, new byte[0], frameBytes - HEADER_BYTES, 0);
+        socket.sendBytes(buffer.address, frameBytes);
+    }
+
+    boolean waitForFrame(int timeoutMillis) {
+        return socket.waitForInput(timeoutMillis);
+    }
+
+    /** Returns the replies that are in the pipe. The adapter writes each at once, and the buffer holds a full pipe. */
+    List<Frame> readEarlyReplies() {
+        int byteCount = Libc.callFunction(READ, pipeDescriptor, buffer.address, BUFFER_BYTES, 0);
+        List<Frame> frames = new ArrayList<>();
+        for (int offset = 0; offset < byteCount; ) {
+            frames.add(parseFrame(buffer.bytes.clear(), offset));
+            offset += HEADER_BYTES + buffer.bytes.getInt(offset + Integer.BYTES) + frames.getLast().payload.limit();
+        }
+        return frames;
     }
 
     void refuseCall(int kind, String message) {
@@ -150,7 +200,7 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         freeLargeFrames();
         writeBytes(
                 buffer.address,
-                writeHeader(buffer, kind, text.getBytes(UTF_8), payloadBytes, 0).position());
+                writeHeader(buffer.bytes.clear(), kind, text.getBytes(UTF_8), payloadBytes, 0).position());
     }
 
     @Override
@@ -163,9 +213,8 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
     }
 
     private static ByteBuffer writeHeader(
-            NativeBlock frame, int kind, byte[] text, int payloadBytes, long deadlineNanos) {
-        return frame.bytes
-                .clear()
+            ByteBuffer frame, int kind, byte[] text, int payloadBytes, long deadlineNanos) {
+        return frame
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .putInt(kind)
                 .putInt(text.length)
@@ -195,13 +244,15 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
             frame.bytes.put(0, header, 0, receivedBytes);
         }
         socket.receiveAtLeast(frame.address + receivedBytes, frameBytes - receivedBytes, frameBytes - receivedBytes);
+        return parseFrame(frame.bytes.order(ByteOrder.LITTLE_ENDIAN), 0);
+    }
+
+    private static Frame parseFrame(ByteBuffer source, int offset) {
+        int textBytes = source.getInt(offset + Integer.BYTES);
         return new Frame(
-                header.getInt(0),
-                textBytes == 0
-                        ? ""
-                        : UTF_8.decode(frame.bytes.slice(HEADER_BYTES, textBytes))
-                                .toString(),
-                frame.bytes.slice(HEADER_BYTES + textBytes, (int) payloadBytes));
+                source.getInt(offset),
+                textBytes == 0 ? "" : UTF_8.decode(source.slice(offset + HEADER_BYTES, textBytes)).toString(),
+                source.slice(offset + HEADER_BYTES + textBytes, (int) source.getLong(offset + 2 * Integer.BYTES)));
     }
 
     private NativeBlock allocateLargeFrame(int byteCount) {
@@ -221,5 +272,6 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         freeLargeFrames();
         buffer.close();
         socket.close();
+        Linux.closeDescriptor(pipeDescriptor);
     }
 }

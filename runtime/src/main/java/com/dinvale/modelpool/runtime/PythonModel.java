@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.runtime;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.ParameterRecords;
@@ -17,6 +19,17 @@ final class PythonModel implements Model {
     /** The text of a request that has neither parameters nor names of outputs. */
     @SuppressWarnings("ArrayRecordComponent") // It is neither compared nor hashed.
     private record PlainText(String tenant, byte[] text) {}
+
+    /** What one interpreter does between its acquisition and its release. */
+    interface Exchange {
+        /** Returns when only the frames of the last request remain. */
+        void beginExchange(PythonInterpreter interpreter) throws IOException;
+
+        /** Returns whether the outcome of that request will be used. */
+        default boolean isNeeded() {
+            return true;
+        }
+    }
 
     private final Program program;
     private final PythonInterpreters interpreters;
@@ -86,10 +99,60 @@ final class PythonModel implements Model {
             sink.writeOutputs(List.of(), ParameterRecords.NONE);
             return;
         }
-        byte[] text = encodeText(control.getContext().getTenant(), request);
+        PythonInterpreter.Request encoded = createRequest(request, control.getContext().getStopNanos(), control);
+        runExchange(interpreter -> interpreter.sendRequest(encoded), encoded.getFrameBytes(), control, sink);
+    }
+
+    private PythonInterpreter.Request createRequest(TensorBatch request, long stopNanos, RequestControl control) {
+        return new PythonInterpreter.Request(encodeText(control.getContext().getTenant(), request), request.tensors(), stopNanos);
+    }
+
+    @Override
+    public void runBatch(List<BatchMember> members, RequestControl control) {
+        for (int index = 0; index < members.size(); ) {
+            index += runSequence(members.subList(index, members.size()), control);
+        }
+    }
+
+    /** Runs at least the first of {@code members}, and returns how many have run. */
+    private int runSequence(List<BatchMember> members, RequestControl control) {
+        List<PythonInterpreter.Request> requests = members.size() == 1 ? List.of() : encodeSequence(members, control);
+        if (requests.size() < 2 || !members.getFirst().tryStart(control)) {
+            members.getFirst().runAlone(this, control);
+            return 1;
+        }
+        PythonSequence sequence = new PythonSequence(members, requests, control);
+        try {
+            runExchange(sequence, 0, control, sequence);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            sequence.setError(e);
+        }
+        return sequence.countFinished();
+    }
+
+    /** Returns as many of the first requests as fit one small frame. */
+    private List<PythonInterpreter.Request> encodeSequence(List<BatchMember> members, RequestControl control) {
+        List<PythonInterpreter.Request> requests = new ArrayList<>(members.size());
+        long remainingBytes = PythonInterpreter.MAX_SEQUENCE_BYTES;
+        try {
+            for (BatchMember member : members) {
+                PythonInterpreter.Request request = createRequest(member.getRequest(), member.getStopNanos(), control);
+                remainingBytes -= request.getFrameBytes();
+                if (remainingBytes < 0) {
+                    break;
+                }
+                requests.add(request);
+            }
+        } catch (InvalidInputException expected) {
+            // That request gets this error when it runs alone.
+        }
+        return requests;
+    }
+
+    private void runExchange(Exchange exchange, long inputBytes, RequestControl control, OutputSink sink) {
         PythonInterpreter interpreter = interpreters.acquireInterpreter(control);
         try {
-            writeOutcome(runRequest(interpreter, text, request, control), sink);
+            writeOutcome(exchangeFrames(interpreter, exchange, inputBytes, control), sink);
         } finally {
             interpreters.releaseInterpreter(interpreter);
         }
@@ -112,22 +175,19 @@ final class PythonModel implements Model {
     }
 
     /** Returns the request's last frame. An exception leaves the connection in an unknown state, and ends the interpreter. */
-    private PythonInterpreter.Frame runRequest(
-            PythonInterpreter interpreter, byte[] text, TensorBatch request, RequestControl control) {
-        long inputBytes = TensorBatch.getEncodedSize(request.tensors());
+    private PythonInterpreter.Frame exchangeFrames(
+            PythonInterpreter interpreter, Exchange exchange, long inputBytes, RequestControl control) {
         program.addInputs(inputBytes);
         interpreter.beginRequest();
         control.setCancelHandler(interpreter::cancelRequest);
         try {
             if (control.isCancelled()) {
-                return new PythonInterpreter.Frame(
-                        PythonInterpreter.FAILED, "the request was cancelled", request.parameterRecords());
+                return new PythonInterpreter.Frame(PythonInterpreter.FAILED, "the request was cancelled", ByteBuffer.allocate(0));
             }
-            interpreter.sendRequest(
-                    text, request.tensors(), control.getContext().getStopNanos());
+            exchange.beginExchange(interpreter);
             PythonInterpreter.Frame frame = interpreter.readFrame();
             for (; frame.kind() == PythonInterpreter.CALLS; frame = interpreter.readFrame()) {
-                runCalls(interpreter, PythonMessages.decodeCalls(frame), control);
+                runCalls(interpreter, PythonMessages.decodeCalls(frame), exchange.isNeeded(), control);
             }
             return frame;
         } catch (IOException e) {
@@ -145,10 +205,10 @@ final class PythonModel implements Model {
         }
     }
 
-    private void runCalls(PythonInterpreter interpreter, List<BatchContext.Call> calls, RequestControl control)
+    private void runCalls(PythonInterpreter interpreter, List<BatchContext.Call> calls, boolean needed, RequestControl control)
             throws IOException {
         BatchContext context = control.getContext();
-        if (!serving || context.isJoined()) {
+        if (!serving || !needed || context.isJoined()) {
             for (int index = 0; index < calls.size(); index++) {
                 interpreter.refuseCall(
                         serving ? PythonInterpreter.JOINED : PythonInterpreter.FAILED,
@@ -166,7 +226,7 @@ final class PythonModel implements Model {
         context.relayResults(calls.size(), interpreter);
     }
 
-    private static void writeOutcome(PythonInterpreter.Frame frame, OutputSink sink) {
+    static void writeOutcome(PythonInterpreter.Frame frame, OutputSink sink) {
         switch (frame.kind()) {
             case PythonInterpreter.RESULT ->
                 sink.writeOutputs(decodeOutputs(frame), PythonMessages.decodeParameters(frame.text()));

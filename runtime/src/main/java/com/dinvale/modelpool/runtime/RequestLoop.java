@@ -76,13 +76,18 @@ final class RequestLoop {
         joins = body.getInt() != 0;
         int memberCount = body.getInt();
         int offset = body.position() + memberCount * Integer.BYTES;
+        int trailerOffset = offset;
+        for (int index = 0; index < memberCount; index++) {
+            trailerOffset += body.getInt(body.position() + index * Integer.BYTES);
+        }
+        BatchContext context = control.getContext();
+        context.beginBatch(channel, body.slice(trailerOffset, body.limit() - trailerOffset), memberCount);
         for (int index = 0; index < memberCount; index++) {
             int inputBytes = body.getInt();
             Position position = new Position(index);
-            members.add(new BatchMember(body.slice(offset, inputBytes), position, position));
+            members.add(new BatchMember(body.slice(offset, inputBytes), position, position, context.getStopNanos(index)));
             offset += inputBytes;
         }
-        control.getContext().beginBatch(channel, body.slice(offset, body.limit() - offset), memberCount);
         startEvictionCount = runner.getEvictionCount();
         runner.runBatch(members, joins, control);
         int keptIndex;

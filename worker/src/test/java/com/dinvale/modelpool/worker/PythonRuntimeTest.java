@@ -1,5 +1,10 @@
 package com.dinvale.modelpool.worker;
 
+import com.dinvale.modelpool.core.slots.RequestOutcome;
+import io.netty.buffer.ByteBuf;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import static com.dinvale.modelpool.api.tensor.Parameter.Scope.MESSAGE;
 import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -125,6 +130,39 @@ class PythonRuntimeTest extends ProgramFixture {
 
     private static List<Object> listFields(Tensor tensor) {
         return List.of(tensor.getName(), tensor.getDataType(), Arrays.toString(tensor.getShape()), tensor.getData());
+    }
+
+    @Test
+    void eachRequestOfASequenceHasItsOwnOutcome() throws IOException {
+        worker.loadModel(createClass("pass"));
+        List<String> codes = List.of("text = 0", "text = 1", "1 / 0", "text = '3' * 5000", "text = 4", "os.abort()", "text = 6", "text = 7");
+
+        Map<Integer, RequestOutcome<ByteBuf>> outcomes = new HashMap<>();
+        while (outcomes.size() < codes.size()) {
+            // A split gives some requests up, which a gateway would send again.
+            List<Integer> indexes = IntStream.range(0, codes.size()).filter(index -> !outcomes.containsKey(index)).boxed().toList();
+            worker.runBatch(indexes.stream().map(index -> createCode(codes.get(index))).toList(), () -> {})
+                    .forEach((position, outcome) -> outcomes.put(indexes.get(position), outcome));
+        }
+
+        for (int index : List.of(0, 1, 3, 4, 6, 7)) {
+            assertThat(outcomes.get(index).output().toString(UTF_8)).endsWith(Integer.toString(index));
+        }
+        assertThat(outcomes.get(2).errorMessage()).startsWith("ZeroDivisionError");
+        assertThat(outcomes.get(5).errorMessage()).contains("the interpreter has crashed");
+    }
+
+    @Test
+    void slowRequestReleasesTheOthersOfItsSequence() throws IOException {
+        worker.loadModel(createClass("pass"));
+        String slowCode = "while not os.path.exists(os.environ['HOME'] + '/go'): time.sleep(0.01)";
+        Path signal = directory.resolve("run/1/home/go");
+
+        Map<Integer, RequestOutcome<ByteBuf>> outcomes = worker.runBatch(
+                List.of(createCode("text = 0"), createCode(slowCode), createCode("text = 2")), () -> signal.toFile().mkdir());
+
+        assertThat(outcomes).containsKey(0).doesNotContainKey(2);
+        assertThat(outcomes.get(0).output().toString(UTF_8)).endsWith("0");
     }
 
     @Test
