@@ -55,7 +55,7 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
     @Override
     public void prefetchArtifact(ModelPolicy model, ApprovedArtifact artifact) {
         processes.keepSpare(model);
-        artifacts.prefetchArtifact(artifact);
+        artifacts.prefetchArtifact(selectFile(artifact));
     }
 
     @Override
@@ -72,13 +72,13 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
     public Instance<ByteBuf> createInstance(
             ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
         AtomicReference<@Nullable ArtifactLease> lease =
-                new AtomicReference<>(fetchDeferred ? null : artifacts.acquire(artifact, model.getPriority()));
+                new AtomicReference<>(fetchDeferred ? null : artifacts.acquire(selectFile(artifact), model.getPriority()));
         processes.keepSpare(model);
         ArtifactImage image = new ArtifactImage() {
             @Override
             public CompletableFuture<VerifiedImage> loadImage() {
                 ArtifactLease acquired = Objects.requireNonNullElseGet(
-                        lease.get(), () -> artifacts.acquire(artifact, model.getPriority()));
+                        lease.get(), () -> artifacts.acquire(selectFile(artifact), model.getPriority()));
                 lease.set(acquired);
                 return acquired.loadImage(() -> isolation.registerVerifierThread(model.getPriority()));
             }
@@ -119,6 +119,11 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
         }
         process.getExit().thenRun(() -> Optional.ofNullable(lease.get()).ifPresent(ArtifactLease::release));
         return process;
+    }
+
+    /** Returns the part of an approval that describes the artifact's own bytes. */
+    private static ApprovedArtifact selectFile(ApprovedArtifact artifact) {
+        return artifact.hasEnvironment() ? artifact.toBuilder().clearEnvironment().build() : artifact;
     }
 
     private EnvironmentCache.@Nullable Environment acquireEnvironment(ModelPolicy model, ApprovedArtifact artifact) {
