@@ -96,7 +96,9 @@ def main() -> int:
             cpu_start, start = sum_cpu_seconds([gateway["pid"], worker["pid"]]), time.monotonic()
             outputs = send_image(gateway["http"], image)
             seconds = time.monotonic() - start
-            runs.append((seconds, own_seconds, sum_cpu_seconds([gateway["pid"], worker["pid"]]) - cpu_start, own_cpu_seconds))
+            runs.append(
+                (seconds, own_seconds, sum_cpu_seconds([gateway["pid"], worker["pid"]]) - cpu_start, own_cpu_seconds)
+            )
             wrong_count += outputs != {name: list(values) for name, values in expected.items()}
     print(outputs)
     for name, column in (("time", 0), ("CPU time", 2)):

@@ -41,7 +41,10 @@ def find_boxes(scores: Array, image: Image.Image) -> list[Box]:
         height, width = rows.stop - rows.start, columns.stop - columns.start
         if min(height, width) >= 3 and scores[rows, columns].mean() >= MIN_BOX_SCORE:
             margin = EXPANSION_RATIO * width * height / (2 * (width + height))
-            left, right = max(0, (columns.start - margin) * x_scale), min(image.width, (columns.stop + margin) * x_scale)
+            left, right = (
+                max(0, (columns.start - margin) * x_scale),
+                min(image.width, (columns.stop + margin) * x_scale),
+            )
             top, bottom = max(0, (rows.start - margin) * y_scale), min(image.height, (rows.stop + margin) * y_scale)
             boxes.append((int(left), int(top), int(right), int(bottom)))
     return boxes[:MAX_BOX_COUNT]

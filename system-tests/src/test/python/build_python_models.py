@@ -41,7 +41,12 @@ def describe_tensors(tensors):
 
 def add_case(file_name, inputs, outputs, *options):
     cases.append(
-        {"file": file_name, "options": options, "inputs": describe_tensors(inputs), "outputs": describe_tensors(outputs)}
+        {
+            "file": file_name,
+            "options": options,
+            "inputs": describe_tensors(inputs),
+            "outputs": describe_tensors(outputs),
+        }
     )
 
 

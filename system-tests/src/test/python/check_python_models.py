@@ -58,7 +58,9 @@ def check_refusal(name, tensors, *expected_parts, **headers):
 
 
 def create_key(name, models):
-    run_command("keys", "create", name, f"--models={models}", "--tenant=shop", f"--secret-file={cluster_directory / name}")
+    run_command(
+        "keys", "create", name, f"--models={models}", "--tenant=shop", f"--secret-file={cluster_directory / name}"
+    )
     return "Bearer " + (cluster_directory / name).read_text().strip()
 
 

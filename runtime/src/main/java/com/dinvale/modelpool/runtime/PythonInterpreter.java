@@ -1,18 +1,18 @@
 package com.dinvale.modelpool.runtime;
 
-import java.nio.file.Path;
-import java.lang.foreign.MemorySegment;
-import com.dinvale.modelpool.api.Libc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.Libc;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,7 +110,8 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         }
         JsonObject metadata = JsonParser.parseString(frame.text).getAsJsonObject();
         pid = metadata.get("pid").getAsInt();
-        pipeDescriptor = Linux.openReadOnly(Path.of("/proc/" + pid + "/fd/" + metadata.get("pipe").getAsInt()), Linux.O_NONBLOCK);
+        pipeDescriptor = Linux.openReadOnly(
+                Path.of("/proc/" + pid + "/fd/" + metadata.get("pipe").getAsInt()), Linux.O_NONBLOCK);
         replacementNanos = metadata.get("forked").getAsBoolean()
                 ? MIN_REPLACEMENT_NANOS
                 : Math.max(MIN_REPLACEMENT_NANOS, System.nanoTime() - startNanos);
@@ -182,7 +183,9 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         List<Frame> frames = new ArrayList<>();
         for (int offset = 0; offset < byteCount; ) {
             frames.add(parseFrame(buffer.bytes.clear(), offset));
-            offset += HEADER_BYTES + buffer.bytes.getInt(offset + Integer.BYTES) + frames.getLast().payload.limit();
+            offset += HEADER_BYTES
+                    + buffer.bytes.getInt(offset + Integer.BYTES)
+                    + frames.getLast().payload.limit();
         }
         return frames;
     }
@@ -200,7 +203,8 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         freeLargeFrames();
         writeBytes(
                 buffer.address,
-                writeHeader(buffer.bytes.clear(), kind, text.getBytes(UTF_8), payloadBytes, 0).position());
+                writeHeader(buffer.bytes.clear(), kind, text.getBytes(UTF_8), payloadBytes, 0)
+                        .position());
     }
 
     @Override
@@ -214,8 +218,7 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
 
     private static ByteBuffer writeHeader(
             ByteBuffer frame, int kind, byte[] text, int payloadBytes, long deadlineNanos) {
-        return frame
-                .order(ByteOrder.LITTLE_ENDIAN)
+        return frame.order(ByteOrder.LITTLE_ENDIAN)
                 .putInt(kind)
                 .putInt(text.length)
                 .putLong(payloadBytes)
@@ -251,7 +254,10 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         int textBytes = source.getInt(offset + Integer.BYTES);
         return new Frame(
                 source.getInt(offset),
-                textBytes == 0 ? "" : UTF_8.decode(source.slice(offset + HEADER_BYTES, textBytes)).toString(),
+                textBytes == 0
+                        ? ""
+                        : UTF_8.decode(source.slice(offset + HEADER_BYTES, textBytes))
+                                .toString(),
                 source.slice(offset + HEADER_BYTES + textBytes, (int) source.getLong(offset + 2 * Integer.BYTES)));
     }
 

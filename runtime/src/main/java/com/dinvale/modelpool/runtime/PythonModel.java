@@ -1,14 +1,14 @@
 package com.dinvale.modelpool.runtime;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -99,12 +99,14 @@ final class PythonModel implements Model {
             sink.writeOutputs(List.of(), ParameterRecords.NONE);
             return;
         }
-        PythonInterpreter.Request encoded = createRequest(request, control.getContext().getStopNanos(), control);
+        PythonInterpreter.Request encoded =
+                createRequest(request, control.getContext().getStopNanos(), control);
         runExchange(interpreter -> interpreter.sendRequest(encoded), encoded.getFrameBytes(), control, sink);
     }
 
     private PythonInterpreter.Request createRequest(TensorBatch request, long stopNanos, RequestControl control) {
-        return new PythonInterpreter.Request(encodeText(control.getContext().getTenant(), request), request.tensors(), stopNanos);
+        return new PythonInterpreter.Request(
+                encodeText(control.getContext().getTenant(), request), request.tensors(), stopNanos);
     }
 
     @Override
@@ -182,7 +184,8 @@ final class PythonModel implements Model {
         control.setCancelHandler(interpreter::cancelRequest);
         try {
             if (control.isCancelled()) {
-                return new PythonInterpreter.Frame(PythonInterpreter.FAILED, "the request was cancelled", ByteBuffer.allocate(0));
+                return new PythonInterpreter.Frame(
+                        PythonInterpreter.FAILED, "the request was cancelled", ByteBuffer.allocate(0));
             }
             exchange.beginExchange(interpreter);
             PythonInterpreter.Frame frame = interpreter.readFrame();
@@ -205,7 +208,8 @@ final class PythonModel implements Model {
         }
     }
 
-    private void runCalls(PythonInterpreter interpreter, List<BatchContext.Call> calls, boolean needed, RequestControl control)
+    private void runCalls(
+            PythonInterpreter interpreter, List<BatchContext.Call> calls, boolean needed, RequestControl control)
             throws IOException {
         BatchContext context = control.getContext();
         if (!serving || !needed || context.isJoined()) {

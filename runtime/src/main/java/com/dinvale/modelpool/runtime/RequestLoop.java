@@ -85,7 +85,8 @@ final class RequestLoop {
         for (int index = 0; index < memberCount; index++) {
             int inputBytes = body.getInt();
             Position position = new Position(index);
-            members.add(new BatchMember(body.slice(offset, inputBytes), position, position, context.getStopNanos(index)));
+            members.add(
+                    new BatchMember(body.slice(offset, inputBytes), position, position, context.getStopNanos(index)));
             offset += inputBytes;
         }
         startEvictionCount = runner.getEvictionCount();

@@ -20,8 +20,9 @@ class PythonModelsTest {
     private static final String UNPRIVILEGED_ID = "65534";
 
     private static String runCommand(List<String> prefix, Object... arguments) {
-        return CommandResult.runCommand(Stream.concat(prefix.stream(), Stream.of(arguments).map(Object::toString))
-                        .toList())
+        return CommandResult.runCommand(
+                        Stream.concat(prefix.stream(), Stream.of(arguments).map(Object::toString))
+                                .toList())
                 .requireSuccess();
     }
 
@@ -32,7 +33,11 @@ class PythonModelsTest {
         Path scripts = TestCluster.CHECKOUT.resolve("system-tests/src/test/python");
         Path models = Files.createDirectory(directory.resolve("models"));
         // An installation that is still under way holds this lock.
-        runCommand(List.of("flock", "--shared", prefix + ".lock"), prefix + "/bin/python", scripts.resolve("build_python_models.py"), models);
+        runCommand(
+                List.of("flock", "--shared", prefix + ".lock"),
+                prefix + "/bin/python",
+                scripts.resolve("build_python_models.py"),
+                models);
         // The checkout may be in a directory that only its owner can enter.
         Path home = Files.createDirectory(directory.resolve("installation"));
         for (String name : List.of("BUILD", "COMMIT", "bin", "conf", "lib")) {
@@ -41,7 +46,8 @@ class PythonModelsTest {
         List<String> modelpool = new ArrayList<>();
         if (System.getProperty("user.name").equals("root")) {
             runCommand(List.of("chown", "-hR", UNPRIVILEGED_ID + ":" + UNPRIVILEGED_ID), directory);
-            modelpool.addAll(List.of("setpriv", "--reuid", UNPRIVILEGED_ID, "--regid", UNPRIVILEGED_ID, "--clear-groups"));
+            modelpool.addAll(
+                    List.of("setpriv", "--reuid", UNPRIVILEGED_ID, "--regid", UNPRIVILEGED_ID, "--clear-groups"));
         }
         modelpool.addAll(List.of(
                 "env",
@@ -52,11 +58,25 @@ class PythonModelsTest {
                 home.resolve("bin/modelpool").toString()));
         Path cluster = directory.resolve("cluster");
         try {
-            runCommand(modelpool, "up", "--dir", cluster, "--empty", "--controllers=1", "--gateways=1", "--workers=1",
-                    "--worker-slots=2", "--worker-memory=8GiB", "--worker-max-models=8");
+            runCommand(
+                    modelpool,
+                    "up",
+                    "--dir",
+                    cluster,
+                    "--empty",
+                    "--controllers=1",
+                    "--gateways=1",
+                    "--workers=1",
+                    "--worker-slots=2",
+                    "--worker-memory=8GiB",
+                    "--worker-max-models=8");
 
             String output = runCommand(
-                    List.of("python3", scripts.resolve("check_python_models.py").toString(), models.toString(), cluster.toString()),
+                    List.of(
+                            "python3",
+                            scripts.resolve("check_python_models.py").toString(),
+                            models.toString(),
+                            cluster.toString()),
                     modelpool.toArray());
 
             assertThat(output).contains("6 models gave their libraries' answers");

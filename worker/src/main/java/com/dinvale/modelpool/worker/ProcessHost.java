@@ -71,8 +71,8 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
     @Override
     public Instance<ByteBuf> createInstance(
             ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
-        AtomicReference<@Nullable ArtifactLease> lease =
-                new AtomicReference<>(fetchDeferred ? null : artifacts.acquire(selectFile(artifact), model.getPriority()));
+        AtomicReference<@Nullable ArtifactLease> lease = new AtomicReference<>(
+                fetchDeferred ? null : artifacts.acquire(selectFile(artifact), model.getPriority()));
         processes.keepSpare(model);
         ArtifactImage image = new ArtifactImage() {
             @Override
@@ -123,7 +123,9 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
 
     /** Returns the part of an approval that describes the artifact's own bytes. */
     private static ApprovedArtifact selectFile(ApprovedArtifact artifact) {
-        return artifact.hasEnvironment() ? artifact.toBuilder().clearEnvironment().build() : artifact;
+        return artifact.hasEnvironment()
+                ? artifact.toBuilder().clearEnvironment().build()
+                : artifact;
     }
 
     private EnvironmentCache.@Nullable Environment acquireEnvironment(ModelPolicy model, ApprovedArtifact artifact) {

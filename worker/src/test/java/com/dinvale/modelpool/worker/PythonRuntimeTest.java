@@ -1,10 +1,5 @@
 package com.dinvale.modelpool.worker;
 
-import com.dinvale.modelpool.core.slots.RequestOutcome;
-import io.netty.buffer.ByteBuf;
-import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
 import static com.dinvale.modelpool.api.tensor.Parameter.Scope.MESSAGE;
 import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -16,13 +11,18 @@ import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Parameter;
 import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.worker.WorkerFixture.Reply;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -135,13 +135,21 @@ class PythonRuntimeTest extends ProgramFixture {
     @Test
     void eachRequestOfASequenceHasItsOwnOutcome() throws IOException {
         worker.loadModel(createClass("pass"));
-        List<String> codes = List.of("text = 0", "text = 1", "1 / 0", "text = '3' * 5000", "text = 4", "os.abort()", "text = 6", "text = 7");
+        List<String> codes = List.of(
+                "text = 0", "text = 1", "1 / 0", "text = '3' * 5000", "text = 4", "os.abort()", "text = 6", "text = 7");
 
         Map<Integer, RequestOutcome<ByteBuf>> outcomes = new HashMap<>();
         while (outcomes.size() < codes.size()) {
             // A split gives some requests up, which a gateway would send again.
-            List<Integer> indexes = IntStream.range(0, codes.size()).filter(index -> !outcomes.containsKey(index)).boxed().toList();
-            worker.runBatch(indexes.stream().map(index -> createCode(codes.get(index))).toList(), () -> {})
+            List<Integer> indexes = IntStream.range(0, codes.size())
+                    .filter(index -> !outcomes.containsKey(index))
+                    .boxed()
+                    .toList();
+            worker.runBatch(
+                            indexes.stream()
+                                    .map(index -> createCode(codes.get(index)))
+                                    .toList(),
+                            () -> {})
                     .forEach((position, outcome) -> outcomes.put(indexes.get(position), outcome));
         }
 
@@ -159,7 +167,8 @@ class PythonRuntimeTest extends ProgramFixture {
         Path signal = directory.resolve("run/1/home/go");
 
         Map<Integer, RequestOutcome<ByteBuf>> outcomes = worker.runBatch(
-                List.of(createCode("text = 0"), createCode(slowCode), createCode("text = 2")), () -> signal.toFile().mkdir());
+                List.of(createCode("text = 0"), createCode(slowCode), createCode("text = 2")),
+                () -> signal.toFile().mkdir());
 
         assertThat(outcomes).containsKey(0).doesNotContainKey(2);
         assertThat(outcomes.get(0).output().toString(UTF_8)).endsWith("0");

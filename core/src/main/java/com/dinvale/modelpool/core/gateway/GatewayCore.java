@@ -233,6 +233,11 @@ public final class GatewayCore<P> {
         }
 
         @Override
+        public P retainPayload(P payload) {
+            return host.retainPayload(payload);
+        }
+
+        @Override
         public void releasePayload(P payload) {
             host.releasePayload(payload);
         }
