@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipException;
 
@@ -81,12 +82,17 @@ final class TarReader {
             case '0', '7', 0 -> name.endsWith("/") ? ArchiveEntry.Type.DIRECTORY : ArchiveEntry.Type.FILE;
             default -> throw ArchiveEntry.createTypeError(name);
         };
+        // Python's tarfile rounds the time in the header, and may so raise it.
+        String exactTime = overrides.get("mtime");
+        long modifiedSeconds = exactTime == null
+                ? parseNumber(getText(header, 136, 12), 8)
+                : parseNumber(exactTime.split("\\.", -1)[0], 10);
         return new ArchiveEntry(
                 name,
                 type,
                 content.getRemainingBytes(),
                 (int) Math.max(0, parseNumber(getText(header, 100, 8), 8)) & 0777,
-                Math.max(0, parseNumber(getText(header, 136, 12), 8)),
+                Math.max(0, modifiedSeconds),
                 overrides.getOrDefault("linkpath", getText(header, 157, 100)),
                 () -> content);
     }
@@ -108,7 +114,7 @@ final class TarReader {
             start += (int) length;
             if (key.startsWith("GNU.sparse.")) {
                 overrides.put("sparse", "");
-            } else if (key.equals("path") || key.equals("linkpath") || key.equals("size")) {
+            } else if (List.of("path", "linkpath", "size", "mtime").contains(key)) {
                 overrides.put(key, new String(bytes, equals + 1, start - equals - 2, UTF_8));
             }
         }

@@ -140,8 +140,9 @@ final class ReloadableInstance<P> implements Instance<P> {
             }
 
             @Override
-            public void callModels(List<ModelCall<P>> calls, Consumer<List<RequestOutcome<P>>> receiver) {
-                completion.callModels(calls, receiver);
+            public void callModels(
+                    List<ModelCall<P>> calls, int maxBatchCount, Consumer<List<RequestOutcome<P>>> receiver) {
+                completion.callModels(calls, maxBatchCount, receiver);
             }
         });
     }

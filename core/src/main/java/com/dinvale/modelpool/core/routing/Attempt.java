@@ -516,6 +516,7 @@ final class Attempt<P> {
                 model.recordBatchSize(batchSize);
                 model.cost.addSample(Math.min(costNanos, sampleLimitNanos));
                 route.statistics.recordServiceTime(costNanos);
+                route.statistics.recordCallCost(completed.getCallCostNanos());
                 model.preemptedTime.addSample(completed.getPreemptedNanos());
                 model.responseTime.addSample(nowNanos - sentNanos - creditWaitNanos);
             }

@@ -93,6 +93,7 @@ public final class ModelStatistics {
     private final LatencyHistogram intervalLatencies = new LatencyHistogram();
     private long ejectionCount;
     private int intervalExecutionCount;
+    private long callCostNanos;
     private ModelDemand.@Nullable Builder demand;
 
     /** {@code onActive} is told once after each {@link #takeDemand} that there is something to report. */
@@ -211,6 +212,11 @@ public final class ModelStatistics {
         }
     }
 
+    /** The leader must also add replicas for a pipeline that only runs out of room for waiting requests. */
+    void recordCallCost(long nanos) {
+        callCostNanos += (nanos - callCostNanos) / (callCostNanos == 0 ? 1 : MAX_SERVICE_SAMPLES);
+    }
+
     private static int convertToMicros(long nanos) {
         return Math.clamp(nanos / 1000, 0, Integer.MAX_VALUE);
     }
@@ -287,7 +293,7 @@ public final class ModelStatistics {
                 .setWaitingCount(model.getWaitingCount())
                 .setUnserved(!served.getAsBoolean())
                 .setBatchSize((float) model.getMeanBatchSize())
-                .setServiceNanos(model.cost.getMeanNanos());
+                .setServiceNanos(Math.max(model.cost.getMeanNanos(), callCostNanos));
     }
 
     private Totals getTotals(String digest) {

@@ -86,7 +86,9 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
     }
 
     @Override
-    public void callModels(List<ReplicaExecutor.ModelCall<P>> calls, Consumer<List<RequestOutcome<P>>> receiver) {
+    public void callModels(
+            List<ReplicaExecutor.ModelCall<P>> calls, int maxBatchCount, Consumer<List<RequestOutcome<P>>> receiver) {
+        replica.maxBatchCount = maxBatchCount;
         long waitStartNanos = scheduler.getNanos();
         setRunning(false, waitStartNanos);
         awaitsCalls = true;
@@ -107,6 +109,11 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
     /** A cancelled batch only needs a moment on any slot in order to end. */
     boolean isLowered() {
         return attempts.getFirst().isLowered() && !isCancelled();
+    }
+
+    /** Returns the time for which it has waited for other models, without a wait that still lasts. */
+    long getCallNanos() {
+        return callNanos;
     }
 
     boolean awaitsCalls() {

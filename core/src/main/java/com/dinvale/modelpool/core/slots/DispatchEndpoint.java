@@ -461,6 +461,7 @@ public final class DispatchEndpoint<P> {
                                         .setBatchSize(getReportedBatchSize())
                                         .setQueueNanos(queueNanos)
                                         .setPreemptedNanos(preemptedNanos)
+                                        .setCallCostNanos(slots.computeCallCostNanos(ended))
                                         .setCpuNanos(getProgressNanos())
                                         .setBacklog(slots.getEstimator().countBacklog(replica))
                                         .setFreeInNanos(slots.getEstimator()

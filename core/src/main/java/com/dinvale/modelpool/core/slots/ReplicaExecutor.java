@@ -96,8 +96,11 @@ public interface ReplicaExecutor<P> {
          * The batch, which has one request, gives up its slots without a {@link Execution#suspend}. Once {@code receiver}
          * has the outcome of each call, which a cancellation brings about at once, the batch is resumed. Takes ownership of
          * the inputs, and {@code receiver} of the outputs.
+         *
+         * @param maxBatchCount how many batches the replica can hold, waiting ones included
          */
-        default void callModels(List<ModelCall<P>> calls, Consumer<List<RequestOutcome<P>>> receiver) {
+        default void callModels(
+                List<ModelCall<P>> calls, int maxBatchCount, Consumer<List<RequestOutcome<P>>> receiver) {
             throw new UnsupportedOperationException("this batch cannot call a model");
         }
     }

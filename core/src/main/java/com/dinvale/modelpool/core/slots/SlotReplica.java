@@ -46,6 +46,12 @@ public final class SlotReplica<P> {
     /** Whether it has ever had an attempt with a lowered priority. */
     boolean hadLoweredAttempt;
 
+    /** How many batches it can hold, if they call other models. */
+    int maxBatchCount = 1;
+
+    /** The mean time for which a batch waits for other models. */
+    private long callNanos;
+
     private long serviceNanos;
     private double meanBatchSize = 1;
     private int sampleCount;
@@ -87,12 +93,23 @@ public final class SlotReplica<P> {
         serviceNanos = nanos;
     }
 
-    void recordServiceTime(long nanos, int batchSize) {
+    void recordServiceTime(long nanos, long batchCallNanos, int batchSize) {
         // One pause of the worker must not look like a slow model.
         long sampleNanos = sampleCount == 0 ? nanos : Math.min(nanos, 4 * serviceNanos + 1_000_000);
         sampleCount = Math.min(sampleCount + 1, SERVICE_SAMPLE_WINDOW);
         serviceNanos += (sampleNanos - serviceNanos) / sampleCount;
+        callNanos += (batchCallNanos - callNanos) / sampleCount;
         meanBatchSize += (batchSize - meanBatchSize) / sampleCount;
+    }
+
+    /** Returns whether its own batches leave its process no room for another, whichever slots are idle. */
+    boolean isFull() {
+        return !batches.isEmpty() && !executor.canStartBatch();
+    }
+
+    /** Returns when a full replica is expected to start the attempt that follows {@code queuedCount} others. */
+    long estimateVacancyNanos(int queuedCount) {
+        return (serviceNanos + callNanos) * (queuedCount / executor.getMaxBatchSize() + 1) / batches.size();
     }
 
     /** Assumes the worst for a batch above the mean size: that joining requests gains nothing. */

@@ -89,6 +89,13 @@ public final class SlotScheduler<P> {
         return batchCount;
     }
 
+    /** Returns the slot time that takes as large a part of the replica as the waits of {@code batch} have. */
+    long computeCallCostNanos(Batch<P> batch) {
+        return batch.getCallNanos() == 0
+                ? 0
+                : batch.getCallNanos() * table.countUsableSlots(batch.replica) / batch.replica.maxBatchCount;
+    }
+
     WaitEstimator<P> getEstimator() {
         return estimator;
     }
@@ -540,7 +547,7 @@ public final class SlotScheduler<P> {
             long runNanos = batch.getRunNanos(scheduler.getNanos());
             // A stopped batch would have taken longer still, so it can only raise the estimate.
             if (batch.isCancelled() ? runNanos > replica.getServiceNanos() : hasResult(outcomes)) {
-                replica.recordServiceTime(runNanos, batch.attempts.size());
+                replica.recordServiceTime(runNanos, batch.getCallNanos(), batch.attempts.size());
             }
             assignSlots();
         }

@@ -61,6 +61,9 @@ final class WaitEstimator<P> {
                 limits.maxQueueNanos() + replica.getServiceNanos());
         int batchSize = replica.executor.getMaxBatchSize();
         int queuedCount = replica.countQueuedUpTo(rank);
+        if (firstNanos == 0 && replica.isFull()) {
+            return replica.estimateVacancyNanos(queuedCount);
+        }
         if (queuedCount < batchSize || firstNanos == 0) {
             return firstNanos;
         }
@@ -79,6 +82,11 @@ final class WaitEstimator<P> {
         for (int index = 0; index < replica.batches.size(); index++) {
             Batch<P> batch = replica.batches.get(index);
             backlog += batch.awaitsCalls() ? 0 : batch.attempts.size();
+        }
+        if (replica.isFull()) {
+            backlog = Math.max(
+                    backlog,
+                    replica.queue.size() + table.countUsableSlots(replica) / replica.executor.getSlotsPerBatch());
         }
         double foreignSlots = 0;
         List<Slot<P>> slots = table.getSlots();

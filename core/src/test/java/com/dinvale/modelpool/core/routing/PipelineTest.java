@@ -71,6 +71,31 @@ class PipelineTest {
     }
 
     @Test
+    void fullReplicaRefusesAtOnceAndShowsItsNeedToTheLeader() {
+        addModel(pool.addWorker(64), "child", Priority.STANDARD, 0, 400);
+        addPipeline(pool.addWorker(2), Priority.STANDARD, "child");
+        List<Request> requests = new ArrayList<>();
+        for (int index = 0; index < 2000; index++) {
+            requests.add(pool.sendRequest(0, "pipeline"));
+            pool.clock.advanceBy(10 * MILLISECOND);
+        }
+        pool.clock.advanceBy(3 * SECOND);
+
+        // 16 requests of 0.4 s at a time are 40 each second, and 100 are offered.
+        List<Request> settled = requests.subList(1000, 2000);
+        assertThat(settled.stream().filter(Request::hasResult)).hasSizeGreaterThan(380);
+        assertThat(settled)
+                .allMatch(request -> request.hasResult() || request.getStatus().equals("NO_CAPACITY"));
+        // Two slots stand for 16 requests.
+        assertThat(pool.gateways.getFirst().reports.stream()
+                        .flatMap(report -> report.getModelsList().stream())
+                        .filter(demand -> demand.getModel().equals("pipeline"))
+                        .map(demand -> demand.getServiceNanos()))
+                .last()
+                .matches(nanos -> nanos >= 50 * MILLISECOND);
+    }
+
+    @Test
     void refusedChildEndsTheParentOnce() {
         Worker worker = pool.addWorker(1);
         ModelProcess child = addModel(worker, "child", Priority.STANDARD, 0, 5);

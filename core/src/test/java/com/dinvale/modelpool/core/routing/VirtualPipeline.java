@@ -12,8 +12,11 @@ import java.util.List;
 
 /** A request that computes for half of its time, calls other models at once, and computes the rest. */
 final class VirtualPipeline implements ReplicaExecutor.Execution {
+    static final int MAX_BATCH_COUNT = 16;
+
     private final VirtualPool pool;
     private final long phaseNanos;
+    private final Runnable endListener;
     private final ReplicaExecutor.Completion<Request> completion;
     private RequestOutcome<Request> outcome;
     private TimedExecution phase;
@@ -27,7 +30,9 @@ final class VirtualPipeline implements ReplicaExecutor.Execution {
             long serviceNanos,
             List<String> models,
             Request input,
-            ReplicaExecutor.Completion<Request> completion) {
+            ReplicaExecutor.Completion<Request> completion,
+            Runnable endListener) {
+        this.endListener = endListener;
         this.pool = pool;
         this.completion = completion;
         phaseNanos = serviceNanos / 2;
@@ -38,6 +43,7 @@ final class VirtualPipeline implements ReplicaExecutor.Execution {
                     models.stream()
                             .map(model -> new ModelCall<>(model, "", pool.new Request(model, "", 0)))
                             .toList(),
+                    MAX_BATCH_COUNT,
                     this::recordOutcomes);
         });
     }
@@ -63,11 +69,10 @@ final class VirtualPipeline implements ReplicaExecutor.Execution {
         }
         waiting = false;
         earlierNanos = phaseNanos;
-        phase = new TimedExecution(
-                pool.clock,
-                slotIndexes,
-                cancelled ? 0 : phaseNanos,
-                _ -> completion.complete(List.of(outcome), new ExecutionTime(2 * phaseNanos, 0, 0)));
+        phase = new TimedExecution(pool.clock, slotIndexes, cancelled ? 0 : phaseNanos, _ -> {
+            endListener.run();
+            completion.complete(List.of(outcome), new ExecutionTime(2 * phaseNanos, 0, 0));
+        });
     }
 
     @Override

@@ -522,6 +522,8 @@ final class VirtualPool {
         /** Each request computes, calls these models at once, and computes again. */
         List<String> calledModels = List.of();
 
+        private int pipelineCount;
+
         /** Those of each executed attempt. */
         final List<Dispatch> dispatches = new ArrayList<>();
 
@@ -554,6 +556,11 @@ final class VirtualPool {
         private final List<Request> heldInputs = new ArrayList<>();
         private Consumer<ReplicaCrash.Builder> restart = _ -> {};
         private BitSet exclusiveSlots = new BitSet();
+
+        @Override
+        public boolean canStartBatch() {
+            return pipelineCount < VirtualPipeline.MAX_BATCH_COUNT;
+        }
 
         @Override
         public int getSlotsPerBatch() {
@@ -592,13 +599,15 @@ final class VirtualPool {
                 dispatches.add(completion.getDispatch(0));
             }
             if (!calledModels.isEmpty()) {
+                pipelineCount++;
                 return new VirtualPipeline(
                         VirtualPool.this,
                         slotIndexes,
                         serviceNanos.getAsLong(),
                         calledModels,
                         inputs.getFirst(),
-                        completion);
+                        completion,
+                        () -> pipelineCount--);
             }
             for (Request input : inputs) {
                 input.executionCount++;

@@ -37,10 +37,10 @@ final class ModelCalls {
         calls.add(new ModelCall<>(names[0], names[1], body.retainedSlice()));
     }
 
-    void startCalls(ReplicaExecutor.Completion<ByteBuf> completion) {
+    void startCalls(ReplicaExecutor.Completion<ByteBuf> completion, int maxBatchCount) {
         List<ModelCall<ByteBuf>> started = calls;
         calls = List.of();
-        completion.callModels(started, finished -> {
+        completion.callModels(started, maxBatchCount, finished -> {
             outcomes = finished;
             if (closed) {
                 close();

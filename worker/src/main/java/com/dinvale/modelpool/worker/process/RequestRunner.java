@@ -532,7 +532,7 @@ final class RequestRunner {
             recordRunning(false);
             thread.state = State.WAITING;
             applyStates();
-            Objects.requireNonNull(calls).startCalls(completion);
+            Objects.requireNonNull(calls).startCalls(completion, model.batchRule.getMaxBatchCount());
         }
 
         private void sendCallResults() {

@@ -39,7 +39,8 @@ class EnvironmentCacheTest {
 
     /** {@code script} fills the directory {@code venv}. */
     private Path packEnvironment(String script) throws IOException, InterruptedException {
-        String command = "mkdir -p venv/bin && cd venv && " + script + " && cd .. && tar czf venv.tar.gz venv";
+        String command =
+                "mkdir -p venv/bin && cd venv && " + script + " && cd .. && python3 -m tarfile -c venv.tar.gz venv";
         assertThat(new ProcessBuilder("sh", "-c", command)
                         .directory(directory.toFile())
                         .start()
@@ -77,7 +78,8 @@ class EnvironmentCacheTest {
 
     @Test
     void replicasShareOneCopyUntilItChanges() throws Exception {
-        Path archive = packEnvironment("ln -s /bin/sh bin/python && echo 1 >module.py && touch -d @1000000 module.py");
+        Path archive =
+                packEnvironment("ln -s /bin/sh bin/python && echo 1 >module.py && touch -d @1000000.7 module.py");
         Environment first = acquireEnvironment(archive);
         Path prefix = first.getPrefix().join();
         loop.execute(first::release);
