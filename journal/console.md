@@ -45,5 +45,6 @@ models in 40 ms. Ranking unsorted names instead of the policy's sorted list gain
 - A row said that 21.8 requests/s had no result, and its explanation said 5.8/s, because the planner's rate covers another period. The
   console now uses its own rate in both.
 - One bar for busy and reserved slots looked as if the reserved slot were the busy one. There are now two.
+- The default deadline of 10 s flattened the latency chart of a 2 ms model, so a distant limit no longer sets the scale.
 - The planner calls every fallback a lack of capacity. The console first looks at the most frequent reason, so that `MODEL_FAILED` points
   to the logs.

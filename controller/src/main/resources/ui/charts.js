@@ -11,6 +11,7 @@ const COLORS_BY_REASON = {
   MODEL_FAILED: "#d6409f",
 };
 const HEIGHT_PIXELS = 150;
+const MAX_LIMIT_RATIO = 20;
 const AXIS = { stroke: COLORS.gray, grid: { stroke: "#808a9926", width: 1 }, ticks: { show: false } };
 
 /** A card with a time series. Its lines may change from one update to the next. */
@@ -21,6 +22,7 @@ export class Chart {
   #plot;
   #labels;
   #range;
+  #maximum;
   element = createElement("section.card", this.#heading, this.#container);
 
   constructor() {
@@ -39,6 +41,7 @@ export class Chart {
       Math.min(endSeconds, time.start_unix_ms / 1000 + (index + 1) * time.interval_seconds),
     );
     this.#range = [endSeconds - rangeSeconds + time.interval_seconds, endSeconds];
+    this.#maximum = computeMaximum(lines);
     const data = [times, ...lines.map((line) => line.values)];
     const labels = lines.map((line) => line.label).join();
     if (labels === this.#labels) {
@@ -58,7 +61,7 @@ export class Chart {
       ...this.#getSize(),
       padding: [6, 12, 0, 0],
       cursor: { drag: { x: false }, y: false },
-      scales: { x: { range: () => this.#range }, y: { range: (_plot, _minimum, maximum) => [0, (maximum || 1) * 1.1] } },
+      scales: { x: { range: () => this.#range }, y: { range: () => [0, 1.1 * this.#maximum] } },
       axes: [
         { ...AXIS, size: 24, space: 70, incrs: [60, 120, 300, 600, 1200, 1800, 3600], values: "{HH}:{mm}" },
         { ...AXIS, size: 54, space: 24, values: (_, values) => values.map(formatNumber) },
@@ -84,6 +87,14 @@ export class Chart {
     this.#plot?.destroy();
     this.element.remove();
   }
+}
+
+/** Leaves out a dashed limit that is so far above the other lines that it would flatten them. */
+function computeMaximum(lines) {
+  const findMaximum = (selected) => Math.max(0, ...selected.flatMap((line) => line.values));
+  const measured = findMaximum(lines.filter((line) => !line.dashed));
+  const all = findMaximum(lines);
+  return (measured > 0 && all > MAX_LIMIT_RATIO * measured ? measured : all) || 1;
 }
 
 function listIsolatedIndexes(plot, seriesIndex) {

@@ -18,11 +18,12 @@ const REMEDIES_BY_LIMIT = {
 /** The reasons that no limit explains: [cause, remedy]. */
 const DIAGNOSES_BY_REASON = {
   MODEL_FAILED: ["the model fails on them", "Read the logs. If a new version causes it, use `modelpool rollout undo MODEL`."],
+  DEPENDENCY_FAILED: ["a model that this one calls gave no result", "Look for that model under Needs attention on the Pool page."],
   WORKER_LOST: ["their worker has failed", "Look for lost workers on the Workers page. A larger reserve leaves room for retries."],
   DIGEST_REVOKED: ["their version was revoked", "The History page shows who revoked it."],
   POLICY_STALE: ["a gateway has lost contact with the pool", "Find it with `modelpool gateways list`, and check its network."],
   DRAINING: ["a gateway is shutting down", "Callers should use another gateway, as the proxy and the Java client do."],
-  BAD_REQUEST: ["their inputs are rejected", "Read the callers' error messages, and check on the History page whether the model has changed."],
+  BAD_REQUEST: ["the gateway or the model rejects their inputs", "Read the callers' error messages, and check on the History page whether the model has changed."],
   TOO_LARGE: ["they exceed a size limit", "Send smaller requests, or raise `max_request_size`."],
   FORBIDDEN: ["their client key does not allow this model", "Create a key for it with `modelpool keys create NAME --models MODEL`."],
   UNAUTHENTICATED: ["their client key is missing or unknown", "Check the callers' keys against `modelpool keys list`."],

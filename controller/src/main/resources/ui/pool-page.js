@@ -3,7 +3,7 @@ import { ChartGrid, createCapacityEntry, createFailureEntry, createLatencyEntry,
 import { createPriorityBadge, diagnoseModel, isSlow, sumFailures } from "./diagnosis.js";
 import {
   createBadge, createCard, createElement, createFigure, createLink, createModelLink, createNote, createTable,
-  formatCode, formatCount, formatNumber, formatRate, formatTime, sumValues, updateChildren,
+  formatCode, formatCount, formatNumber, formatRate, formatTime, updateChildren,
 } from "./dom.js";
 
 export function createPoolPage() {
@@ -54,14 +54,13 @@ function createHealthBadge(model) {
 }
 
 function createFigures({ traffic, workers_by_state: workersByState, model_count: modelCount }) {
-  const capacity = Object.values(traffic.capacity_by_zone).flatMap((points) => points.slice(-1));
-  const sumSlots = (key) => formatNumber(sumValues(capacity.map((point) => point[key])));
+  const { busy_slots: busySlots, live_slots: liveSlots } = traffic.recent_capacity;
   const otherWorkers = Object.entries(workersByState).filter(([state, count]) => state !== "live" && count > 0);
   const failureRate = sumFailures(traffic.recent);
   return [
     createFigure("requests", formatRate(traffic.recent.offered_rate)),
     createFigure("without a result", formatRate(failureRate), failureRate > 0 ? "warning" : "neutral"),
-    createFigure("slots are busy", `${sumSlots("busy_slots")} of ${sumSlots("live_slots")}`),
+    createFigure("slots are busy", `${formatNumber(busySlots)} of ${formatNumber(liveSlots)}`),
     createLink("workers", createFigure(
       ["live workers", ...otherWorkers.map(([state, count]) => `${formatNumber(count)} ${state}`)].join(", "),
       formatNumber(workersByState.live),

@@ -102,7 +102,8 @@ class ConsoleTest {
                     "limited\\s+[\\d.]+/s\\s+quota",
                     "modelpool set quota limited --rate N",
                     "triage\\s+p99 at \\d+% of the deadline",
-                    "live\\s*2");
+                    "live\\s*2",
+                    "of 2\\s+slots are busy");
 
             openLink(browser, "models/triage");
             waitForText(

@@ -47,6 +47,14 @@ final class CapacitySeries {
         }
     }
 
+    /** Returns the sum of the zones in the last complete step. */
+    Point sumRecentPoints() {
+        return samples.isEmpty()
+                ? Point.ZERO
+                : samples.getLast().pointsByZone().values().stream()
+                        .reduce(Point.ZERO, (sum, point) -> sum.addPoint(point, 1));
+    }
+
     /** Returns the mean of each interval before {@code step}, oldest first. */
     Map<String, List<Point>> listPointsByZone(Resolution resolution, long step) {
         long firstIndex = resolution.getFirstIndex(step);

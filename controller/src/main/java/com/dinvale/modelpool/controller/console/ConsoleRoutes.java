@@ -47,6 +47,7 @@ final class ConsoleRoutes {
             TimeAxis time,
             TrafficPoint recent,
             List<TrafficPoint> points,
+            CapacitySeries.Point recentCapacity,
             Map<String, List<CapacitySeries.Point>> capacityByZone,
             int criticalCount,
             List<ModelHistory> criticalModels,
@@ -115,6 +116,7 @@ final class ConsoleRoutes {
                 history.createTimeAxis(resolution),
                 history.createRecentPoolPoint(),
                 history.listPoolPoints(resolution),
+                history.sumRecentCapacity(),
                 history.listCapacityByZone(resolution),
                 critical.modelCount(),
                 critical.models().stream()

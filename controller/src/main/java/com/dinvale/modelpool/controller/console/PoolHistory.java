@@ -87,6 +87,10 @@ final class PoolHistory {
         return getSeries(name).listPoints(resolution, step);
     }
 
+    CapacitySeries.Point sumRecentCapacity() {
+        return capacity.sumRecentPoints();
+    }
+
     Map<String, List<CapacitySeries.Point>> listCapacityByZone(Resolution resolution) {
         return capacity.listPointsByZone(resolution, step);
     }

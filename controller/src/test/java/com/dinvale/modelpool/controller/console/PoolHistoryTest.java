@@ -132,6 +132,7 @@ class PoolHistoryTest {
         assertThat(history.listCapacityByZone(Resolution.FIVE_MINUTES).get("west"))
                 .map(CapacitySeries.Point::liveSlots)
                 .containsExactly(4.0, 4.0, 0.0, 0.0);
+        assertThat(history.sumRecentCapacity()).isEqualTo(new CapacitySeries.Point(4, 1, 2));
         assertThat(history.listCapacityByZone(Resolution.HOUR).get("east"))
                 .singleElement()
                 .satisfies(point -> assertThat(point.busySlots()).isCloseTo(2, within(1e-9)));
