@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli;
 
+import com.dinvale.modelpool.cli.status.UsageCommand;
 import com.dinvale.modelpool.cli.admin.ApplyCommand;
 import com.dinvale.modelpool.cli.admin.ApproveCommand;
 import com.dinvale.modelpool.cli.admin.BootstrapCommand;
@@ -75,6 +76,7 @@ final class Subcommands {
             GatewaysCommand.class,
             StatusCommand.class,
             DescribeCommand.class,
+UsageCommand.class,
             EventsCommand.class,
             LogsCommand.class,
             DrainCommand.class,

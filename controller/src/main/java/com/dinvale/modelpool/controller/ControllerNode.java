@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller;
 
+import com.dinvale.modelpool.controller.usage.UsageService;
+import com.dinvale.modelpool.controller.usage.UsageStore;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
@@ -65,6 +67,7 @@ public final class ControllerNode implements RunningNode {
     private final Executor adminExecutor = Executors.newVirtualThreadPerTaskExecutor();
 
     private final PeerNetwork network;
+    private final UsageStore usageStore;
     private final MemberSupervisor supervisor;
     private final EpochOperations epochs;
     private final MemberRoutes memberRoutes;
@@ -91,6 +94,7 @@ public final class ControllerNode implements RunningNode {
                 .setHttpAddress(node.getAdvertisedAddress(node.httpPort()).toString())
                 .build();
         supervisor = new MemberSupervisor(identity, node.dataDirectory(), settings.peers(), network, nodeObserver);
+        usageStore = new UsageStore(node.dataDirectory(), network);
         artifacts = new ArtifactLookup(
                 this::findArtifacts,
                 digests ->
@@ -123,9 +127,11 @@ public final class ControllerNode implements RunningNode {
         Transport transport = new Transport(linkThread.getIoLoop(), node.security());
         network.listen(
                 node.getListenAddress(settings.raftPort()),
-                request -> request.getKind() == PeerRequest.Kind.FORWARD_CALL
-                        ? leaderEndpoint.handleForwarded(request.getBody())
-                        : peerHandler.handleRequest(request));
+                request -> switch (request.getKind()) {
+ case FORWARD_CALL -> leaderEndpoint.handleForwarded(request.getBody());
+ case GET_USAGE, STORE_USAGE -> usageStore.handleRequest(request);
+ default -> peerHandler.handleRequest(request);
+ });
         Transport.Listener linkListener = LinkProtocol.createControl()
                 .listen(
                         transport,
@@ -188,14 +194,15 @@ public final class ControllerNode implements RunningNode {
         metrics.recordTermStart();
         PlacementService placement = new PlacementService(next, next, placementMetrics, linkThread::getLagNanos);
         HistoryService history = new HistoryService(next, placement, loop);
+        UsageService usage = new UsageService(next, usageStore, loop);
         ArtifactStore store = settings.store();
         next.startServices(
                 new FenceService(next),
                 store == null
-                        ? List.of(placement, history, placement.createLogService())
+                        ? List.of(placement, history, usage, placement.createLogService())
                         : List.of(
                                 placement,
-                                history,
+history, usage,
                                 placement.createLogService(),
                                 new StoreMaintenance(
                                         store,
@@ -261,6 +268,7 @@ public final class ControllerNode implements RunningNode {
     public void drainAndStop() {
         supervisor.close();
         loop.callAndWait(() -> checkLeadership() == null);
+        usageStore.awaitWrites();
         loop.close();
         linkThread.close();
         httpLoop.close();

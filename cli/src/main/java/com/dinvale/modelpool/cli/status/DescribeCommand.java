@@ -1,5 +1,8 @@
 package com.dinvale.modelpool.cli.status;
 
+import tools.jackson.databind.node.MissingNode;
+import com.dinvale.modelpool.client.admin.AdminReply;
+import tools.jackson.databind.node.ObjectNode;
 import com.dinvale.modelpool.cli.admin.AdminCommand;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.util.ArrayList;
@@ -13,8 +16,10 @@ import tools.jackson.databind.JsonNode;
 /** Explains the state of one model. */
 @Command(
         name = "describe",
-        description = "Show which limit refuses a model's requests, its replicas, its rollout and its last load error.")
+        description = "Show which limit refuses a model's requests, its heaviest tenants, its replicas, its rollout and its last load error.")
 public final class DescribeCommand extends AdminCommand {
+    private static final int TENANT_COUNT = 3;
+
     @Parameters(paramLabel = "MODEL")
     String name = "";
 
@@ -59,6 +64,16 @@ public final class DescribeCommand extends AdminCommand {
                 "loading_refusal_rate",
                 "fallback_rate"));
         lines.add(formatLine("Slots", "%s required, %s supplied", traffic, "required_slots", "supplied_slots"));
+        // A scoped token may not read usage, and a leader of release 0.4.0 has none.
+        AdminReply usage = client.sendRequest("GET", "/v1/usage?by=tenant&window=minute&limit=" + TENANT_COUNT + "&model=" + encodeUriPart(name), null);
+        JsonNode tenants = usage.status() == 200 ? usage.parseJson().path("rows") : MissingNode.getInstance();
+        if (tenants.valueStream().anyMatch(row -> !row.path("tenant").asString().isEmpty())) {
+            tenants.forEach(row -> lines.add(formatLine("Tenant", "'%s': %s requests, %s refused, %s slot seconds in the last minute",
+                    row, "tenant", "requests", "refusals", "slot_seconds")));
+        }
+        if (tenants.isArray() && model instanceof ObjectNode object) {
+            object.set("tenants", tenants);
+        }
         JsonNode execution = model.path("execution");
         if (execution.isObject()) {
             lines.add(formatLine(

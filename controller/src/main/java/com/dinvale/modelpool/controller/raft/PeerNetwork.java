@@ -68,6 +68,10 @@ public final class PeerNetwork implements AutoCloseable {
                 .build();
     }
 
+    public List<String> listConnectedIds() {
+        return List.copyOf(connectedIds);
+    }
+
     boolean isConnected(String peerId) {
         return connectedIds.contains(peerId);
     }

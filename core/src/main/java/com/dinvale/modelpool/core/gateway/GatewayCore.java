@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.gateway;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
@@ -51,6 +52,9 @@ public final class GatewayCore<P> {
         boolean isMissingWorkers();
 
         int getAnsweringWorkerCount();
+
+        /** See {@link RouterHost#recordSlotTime}. */
+        default void recordSlotTime(Caller caller, String modelName, long slotNanos) {}
     }
 
     private final String gatewayId;
@@ -209,6 +213,11 @@ public final class GatewayCore<P> {
         @Override
         public void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback) {
             coordinator.getQuotas().acquireToken(model.getName(), duplicate, callback);
+        }
+
+        @Override
+        public void recordSlotTime(Caller caller, String modelName, long slotNanos) {
+            host.recordSlotTime(caller, modelName, slotNanos);
         }
 
         @Override

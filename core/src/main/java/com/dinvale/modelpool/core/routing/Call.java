@@ -218,7 +218,11 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
 
     /** An attempt has ended, after {@code runNanos} on each of its slots that it did not share with a batch. */
     void recordSlotTime(long runNanos) {
-        criteria.rank.recordCost(runNanos * Math.max(1, model.getPolicy().getThreads()));
+        if (runNanos > 0) {
+            long slotNanos = runNanos * Math.max(1, model.getPolicy().getThreads());
+            criteria.rank.recordCost(slotNanos);
+            route.host.recordSlotTime(caller.getCaller(), model.name, slotNanos);
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.routing;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.TenantReport;
@@ -43,6 +44,9 @@ public interface RouterHost<P> extends PayloadHost<P> {
 
     /** Takes one token of the model's quota and tells {@code callback} the outcome once: now or later. A {@code duplicate} gets only a spare token. */
     void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback);
+
+    /** An attempt for {@code caller} has ended, after holding slots for {@code slotNanos} in all. */
+    default void recordSlotTime(Caller caller, String modelName, long slotNanos) {}
 
     /** Sends {@code reports} to every other gateway. */
     default void sendTenantReports(List<TenantReport> reports) {}

@@ -105,7 +105,7 @@ public final class RequestRank {
 
     /** An attempt of the request has held slots for {@code slotNanos} in all. */
     public void recordCost(long slotNanos) {
-        if (recorder != null && slotNanos > 0) {
+        if (recorder != null) {
             recorder.recordCost(slotNanos);
         }
     }

@@ -1,5 +1,9 @@
 package com.dinvale.modelpool.gateway.coordination;
 
+import com.dinvale.modelpool.gateway.telemetry.UsageMeter;
+import com.dinvale.modelpool.core.usage.UsageReporter;
+import com.dinvale.modelpool.api.proto.UsageReport;
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
@@ -61,6 +65,8 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     private final GatewayCoordinator coordinator;
     private final SlowGatewayDetector slowDetector;
     private final LeaderLink leaderLink;
+    private final UsageMeter usage = new UsageMeter();
+    private final UsageReporter usageReporter;
     private final Map<String, Integer> grpcPorts = new HashMap<>();
     private final Map<String, Long> preferredIncarnations = new HashMap<>();
     private Runnable peerReturnListener = () -> {};
@@ -109,6 +115,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         coordinator = core.getCoordinator();
         slowDetector = core.getSlowDetector();
         backend = new RoutingBackend(transport, core.getRouter(), this::reportDemand);
+        usageReporter = new UsageReporter(transport.getLoop(), usage::takeRows, this::reportUsage);
         coordinator.awaitLeader();
         leaderLink = new LeaderLink(transport, controllers, new LeaderListener());
     }
@@ -145,6 +152,23 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                             : new Address(Address.parseAddress(address).host(), port).toString());
         }
         return directory.build();
+    }
+
+    public UsageMeter getUsageMeter() {
+        return usage;
+    }
+
+    private void reportUsage(UsageReport report) {
+        leaderLink.send(NodeMessage.newBuilder().setUsageReport(report));
+    }
+
+    /** Runs {@code callback} once the leader has this gateway's usage, at once without a leader, and perhaps never. */
+    public void flushUsage(Runnable callback) {
+        if (leaderLink.isConnected() && usageReporter.isAcknowledged()) {
+            usageReporter.flushCounts(callback);
+        } else {
+            callback.run();
+        }
     }
 
     private void reportDemand(DemandReport report) {
@@ -205,6 +229,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     public void close() {
         backend.close();
         core.close();
+        usageReporter.close();
         leaderLink.close();
         mesh.close();
         store.close();
@@ -239,6 +264,11 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         @Override
         public void sendToLeader(NodeMessage.Builder message) {
             leaderLink.send(message);
+        }
+
+        @Override
+        public void recordSlotTime(Caller caller, String modelName, long slotNanos) {
+            usage.recordSlotTime(caller, modelName, slotNanos);
         }
 
         @Override
@@ -345,11 +375,15 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         @Override
         public void onWelcome(Welcome welcome) {
             coordinator.onLeaderConnected();
+usageReporter.onLeaderConnected();
         }
 
         @Override
         public void onLeaderMessage(ControllerMessage message) {
             core.onLeaderMessage(message);
+if (message.hasUsageAck()) {
+usageReporter.onAck(message.getUsageAck());
+}
         }
 
         @Override

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import com.dinvale.modelpool.gateway.telemetry.UsageMeter;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.gateway.backend.InferenceBackend;
@@ -111,6 +112,10 @@ public final class Frontend implements MeterBinder, AutoCloseable {
     /** Each of {@code listeners} gets every inference call at its terminal reply, on the call's event loop. */
     public void setCallListeners(List<Consumer<CallRecord>> listeners) {
         state.callListeners = List.copyOf(listeners);
+    }
+
+    public void setUsageMeter(UsageMeter usage) {
+        state.usage = usage;
     }
 
     /** Returns the replies since the previous call, by model. Any thread may call this. */

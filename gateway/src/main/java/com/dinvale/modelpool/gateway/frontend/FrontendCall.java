@@ -86,6 +86,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private int maxRequestBytes = Limits.MAX_REQUEST_BYTES;
     private @Nullable BackendCall backendCall;
     private Scheduler.@Nullable Timer stepTimer;
+    private boolean identified;
     private boolean admitted;
     private boolean classified;
 
@@ -135,6 +136,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         maxRequestBytes = getMaxRequestBytes(model);
         ClientKeys clientKeys = connection.getLoop().clientKeys;
         Failure denial = clientKeys.checkCall(policy, headers, modelName.isEmpty() ? null : modelName);
+        identified = denial == null;
         if (denial != null) {
             denyCall(denial);
             return false;
@@ -467,6 +469,9 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
             counts.recordResult(connection.getNanos() - arrivalNanos);
         } else {
             counts.recordFailure(reason);
+        }
+        if (model != null && identified) {
+            state.usage.recordReply(caller, model.getName(), reason);
         }
         if (reason == Reason.UNKNOWN_MODEL && model == null) {
             state.invalidRequestCount.increment();

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import com.dinvale.modelpool.gateway.telemetry.UsageMeter;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
@@ -69,6 +70,7 @@ final class FrontendState {
 
     volatile FrontendTuning tuning = FrontendTuning.DEFAULT;
     volatile List<Consumer<CallRecord>> callListeners = List.of();
+    volatile UsageMeter usage = new UsageMeter();
     volatile boolean draining;
 
     private final IoLoops ioLoops;
