@@ -14,6 +14,10 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 final class DemandMeter {
     private double decayPerNano;
     private double level;
+
+    /** The requests within about {@code recoveryNanos} before the last one, which a stall hardly changes. */
+    private double slowCount;
+
     private long updatedNanos;
     private long lastRequestNanos;
     private double peak;
@@ -26,7 +30,17 @@ final class DemandMeter {
     void recordRequests(int requestCount, long nowNanos) {
         level = getLevel(nowNanos) + requestCount;
         peak = Math.max(peak, level);
+        slowCount = getSlowCount(nowNanos) + requestCount;
         lastRequestNanos = nowNanos;
+    }
+
+    private double getSlowCount(long nowNanos) {
+        return slowCount * Math.exp((double) (lastRequestNanos - nowNanos) / (double) THRESHOLDS.recoveryNanos());
+    }
+
+    /** Returns the level of steady traffic at the recent mean rate. */
+    double getMeanLevel(long nowNanos) {
+        return getSlowCount(nowNanos) / (decayPerNano * (double) THRESHOLDS.recoveryNanos());
     }
 
     /** Whether the last request is older than any peak that is remembered. */

@@ -34,15 +34,32 @@ final class PeerSession {
     /** The peer has restarted or the session has timed out; no more messages pass. */
     boolean detached;
 
+    private long lastSampleNanos = -1;
+    private long lastStallNanos;
+    private long unreliableUntilNanos;
+
     PeerSession(String gatewayId, long sessionId) {
         this.gatewayId = gatewayId;
         this.sessionId = sessionId;
     }
 
-    void recordRoundTrip(long sampleNanos) {
+    void recordRoundTrip(long sampleNanos, long nowNanos) {
+        // One stall delays several messages, and says little about the next seconds.
+        if (lastSampleNanos >= 0 && sampleNanos - lastSampleNanos > THRESHOLDS.waitTimeoutNanos()
+                && nowNanos - lastStallNanos > THRESHOLDS.contactNanos()) {
+            boolean repeated = lastStallNanos != 0 && nowNanos - lastStallNanos < THRESHOLDS.demandWindowNanos();
+            unreliableUntilNanos = repeated ? nowNanos + THRESHOLDS.demandWindowNanos() : 0;
+            lastStallNanos = nowNanos;
+        }
+        lastSampleNanos = Math.max(0, sampleNanos);
         // A message that waited out a pause says little about the next one.
         long limitNanos = 2 * roundTripNanos + 2 * THRESHOLDS.electionNanos();
         roundTripNanos += (Math.clamp(sampleNanos, 0, limitNanos) - roundTripNanos) / 8;
+    }
+
+    /** Whether either gateway keeps stalling for longer than a request can wait for a token. */
+    boolean isUnreliable(long nowNanos) {
+        return nowNanos < unreliableUntilNanos;
     }
 
     /** Whether the peer has missed no heartbeat. */

@@ -251,7 +251,7 @@ public final class QuotaManager {
         session.hub = batch.getHub();
         session.reachesAll = batch.getReachesAll();
         if (batch.getLoanStartNanos() != 0) {
-            session.recordRoundTrip(nowNanos - batch.getLoanStartNanos() - batch.getEchoDelayNanos());
+            session.recordRoundTrip(nowNanos - batch.getLoanStartNanos() - batch.getEchoDelayNanos(), nowNanos);
         }
         if (session.peerSessionId != batch.getSessionId()) {
             session.peerSessionId = batch.getSessionId();

@@ -127,6 +127,11 @@ final class ShareLoan {
             return demand.getCapacityWithHeadroom(nowNanos);
         }
         double level = demand.getLevel(nowNanos);
+        if (!share.isCritical() && aggregator.isUnreliable(nowNanos)) {
+            // Tokens may not come back in time, and requests arrive in clumps.
+            double steadyLevel = THRESHOLDS.headroomFactor() * demand.getMeanLevel(nowNanos) + (canWait() ? 0 : 1);
+            return Math.max(level, Math.min(demand.getPeak(nowNanos), steadyLevel));
+        }
         if (Math.min(level / 2, share.getOwnCapacity()) >= THRESHOLDS.minKeptTokens()
                 && !(canWait() && demand.hasBurstEnded(nowNanos))) {
             return level;
