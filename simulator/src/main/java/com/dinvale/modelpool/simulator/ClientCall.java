@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.simulator;
 
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
@@ -66,6 +67,14 @@ final class ClientCall implements InferenceCall<String> {
     @Override
     public String getModelVersion() {
         return version;
+    }
+
+    /** Among unusual requests, one tenant sends half, a few others and new names the rest, and every tenth is bulk. */
+    @Override
+    public Caller getCaller() {
+        long number = Long.parseLong(request.input);
+        String tenant = number % 2 == 0 ? "large" : "tenant-" + (number % 7 == 0 ? number : number % 5);
+        return world.unusualRequestChance == 0 ? Caller.ANONYMOUS : new Caller("backend", "backend", tenant, number % 10 == 0);
     }
 
     @Override

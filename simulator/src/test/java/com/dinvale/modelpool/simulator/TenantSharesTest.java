@@ -89,6 +89,23 @@ class TenantSharesTest {
                         .isEqualTo(2));
     }
 
+    static List<TenantExperiment> listExperiments() {
+        List<String> names = List.of("quota, one gateway", "critical quota", "critical capacity, one gateway", "quota 100", "8 slots, new names");
+        return TenantExperiment.STANDARD_SET.stream().filter(experiment -> names.contains(experiment.getName())).toList();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listExperiments")
+    void floodCostsTheOtherTenantsNoRequests(TenantExperiment experiment) {
+        TenantExperiment.Result result = experiment.runExperiment(1);
+
+        assertThat(result.anonymousLossRatio()).isGreaterThan(0.2);
+        assertThat(result.lossRatio()).isLessThanOrEqualTo(0.001);
+        assertThat(result.goodputRatio()).isGreaterThanOrEqualTo(0.97);
+        // A request may have to wait for one execution to end.
+        assertThat(result.p99Millis()).isLessThan(2 * result.aloneP99Millis());
+    }
+
     @Test
     void capacityIsDividedBySlotTime() {
         TenantRun run = new TenantRun(CAPACITY, 1);

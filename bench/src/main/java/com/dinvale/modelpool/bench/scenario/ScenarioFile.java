@@ -50,6 +50,8 @@ public final class ScenarioFile {
             "reload-storm",
             "restart-storm",
             "retry-storm",
+            "tenant-flood-quota",
+            "tenant-flood-capacity",
             "month-end-no-faults",
             "month-end-no-surge",
             "month-end-unprotected",

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.bench.check;
 
+import com.dinvale.modelpool.bench.history.History;
 import static com.dinvale.modelpool.bench.check.HistoryBuilder.INVOICES;
 import static com.dinvale.modelpool.bench.check.HistoryBuilder.RECEIPTS;
 import static com.dinvale.modelpool.bench.check.HistoryBuilder.convertTime;
@@ -66,6 +67,25 @@ class CheckerTest {
         assertThat(Checker.checkPromises(history.finishHistory()))
                 .hasSize(7)
                 .allMatch(verdict -> verdict.status() == Verdict.Status.HELD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, 2, true, HELD", "50, 3, true, VIOLATED", "51, 100, true, NOT_EXERCISED", "50, 3, false, NOT_EXERCISED"})
+    void tenantWithinHalfOfTheLargestShareIsRarelyRefused(int smallRate, int refusalCount, boolean floodRefused, Verdict.Status expected) {
+        for (int second = 0; second < 30; second++) {
+            for (int index = 0; index < 200 + smallRate; index++) {
+                boolean small = index >= 200;
+                boolean refused = small ? (index - 200) * 30 + second < refusalCount : index >= 100 && floodRefused;
+                Attempt attempt = history.createRequest(INVOICES, second + index / 300.0, 0.001, refused ? ReplyCode.QUOTA_EXCEEDED : ReplyCode.RESULT);
+                attempt.tenant = small ? 2 : 1;
+                history.addAttempt(attempt);
+            }
+        }
+        History finished = history.finishHistory();
+        TenantCheck check = new TenantCheck(finished, new FaultTimeline(finished));
+        finished.forEachAttempt(check::observeAttempt);
+
+        assertThat(check.finishCheck().status()).isEqualTo(expected);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.simulate;
 
+import com.dinvale.modelpool.simulator.TenantExperiment;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.simulator.*;
 import java.time.Duration;
@@ -48,6 +49,9 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "Round trip between gateways for --quota-accuracy (default: ${DEFAULT-VALUE}).")
     private Duration roundTrip = Duration.ZERO;
 
+    @Option(names = "--tenant-fairness", description = "Measure what one tenant's flood costs the others instead.")
+    private boolean tenantFairness;
+
     private final Totals totals = new Totals();
 
     @Override
@@ -55,6 +59,10 @@ public final class SimulateCommand implements Callable<Integer> {
         if (seedCount < 1 || threadCount < 1 || threadCount > 256) {
             throw new InvalidInputException("--seeds is " + seedCount + " and --threads is " + threadCount
                     + "; expected at least 1 seed, and 1 to 256 threads");
+        }
+        if (tenantFairness) {
+            printTenantFairness();
+            return 0;
         }
         if (quotaAccuracy) {
             printQuotaAccuracy();
@@ -97,6 +105,15 @@ public final class SimulateCommand implements Callable<Integer> {
                         executor));
             }
             runners.forEach(CompletableFuture::join);
+        }
+    }
+
+    private void printTenantFairness() {
+        System.out.printf("%-32s %7s %16s %8s %14s %9s%n", "LIMIT AND FLOOD", "LOSS%", "WITHOUT_TENANTS%", "P99_MS", "ALONE_P99_MS", "GOODPUT%");
+        for (TenantExperiment experiment : TenantExperiment.STANDARD_SET) {
+            TenantExperiment.Result result = experiment.runExperiment(firstSeed);
+            System.out.printf(Locale.ROOT, "%-32s %7.3f %16.1f %8.1f %14.1f %9.1f%n", experiment.getName(), 100 * result.lossRatio(),
+                    100 * result.anonymousLossRatio(), result.p99Millis(), result.aloneP99Millis(), 100 * result.goodputRatio());
         }
     }
 

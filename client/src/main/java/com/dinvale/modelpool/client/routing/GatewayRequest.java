@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.client.routing;
 
+import com.dinvale.modelpool.api.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.AsciiString;
 import java.util.List;
@@ -22,6 +23,18 @@ public record GatewayRequest(
         long startNanos,
         long timeoutNanos) {
     public static final long NO_TIMEOUT = Long.MAX_VALUE;
+
+    /** Equal for requests with the same key, tenant and priority. */
+    int hashSender() {
+        int hash = 0;
+        for (int index = 0; index < fields.size(); index += 2) {
+            AsciiString name = fields.get(index);
+            if (name.contentEquals("authorization") || name.contentEquals(Caller.TENANT_HEADER) || name.contentEquals(Caller.PRIORITY_HEADER)) {
+                hash += fields.get(index + 1).toString().hashCode();
+            }
+        }
+        return hash;
+    }
 
     boolean isInference() {
         return !modelName.isEmpty();

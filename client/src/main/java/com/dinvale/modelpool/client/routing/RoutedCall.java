@@ -112,7 +112,7 @@ final class RoutedCall {
                 && selection
                         .condition()
                         .isBetterThan(bestCondition == Condition.SILENT ? Condition.REFUSING : Condition.DEGRADED)
-                && mayRetry(model.failoverBudget)) {
+                && acquireFailover()) {
             sendAttempt(selection);
         }
     }
@@ -199,6 +199,10 @@ final class RoutedCall {
         return attemptCount < THRESHOLDS.maxAttempts() && budget.tryAcquire();
     }
 
+    private boolean acquireFailover() {
+        return attemptCount < THRESHOLDS.maxAttempts() && model.tryAcquireFailover(request);
+    }
+
     private void handleFailure(Attempt attempt, GatewayResponse response, Failure failure) {
         model.fallback = failure.fallback().isEmpty() ? model.fallback : failure.fallback();
         lastFailure = failure;
@@ -251,7 +255,7 @@ final class RoutedCall {
         // A refusal by one gateway executed nothing and costs the pool nothing, so passing it on needs no budget.
         return (better && failure.reason().getOutcome() == Outcome.OVERLOAD)
                 ? attemptCount < THRESHOLDS.maxAttempts()
-                : mayRetry(model.failoverBudget);
+                : acquireFailover();
     }
 
     private void handleLoss(Attempt attempt, String cause, boolean reachedGateway) {
@@ -261,7 +265,7 @@ final class RoutedCall {
             return;
         }
         if (!bodyReleased
-                && (reachedGateway ? mayRetry(model.failoverBudget) : attemptCount < THRESHOLDS.maxAttempts())) {
+                && (reachedGateway ? acquireFailover() : attemptCount < THRESHOLDS.maxAttempts())) {
             nextAttemptNanos = System.nanoTime();
             sendOrWait();
         } else {
@@ -277,7 +281,7 @@ final class RoutedCall {
     }
 
     private void endWithResponse(GatewayResponse response, @Nullable Failure failure) {
-        model.recordOutcome(failure != null && OVERLOAD_REASONS.contains(failure.reason()));
+        model.recordOutcome(request, failure != null && OVERLOAD_REASONS.contains(failure.reason()));
         cancel();
         listener.onResponse(response);
     }
@@ -288,7 +292,7 @@ final class RoutedCall {
         }
         possiblyExecuted |= !attempts.isEmpty();
         Reason reason = possiblyExecuted || getRemainingNanos() <= 0 ? Reason.DEADLINE : Reason.NO_CAPACITY;
-        model.recordOutcome(/* overloaded= */ reason == Reason.DEADLINE);
+        model.recordOutcome(request, /* overloaded= */ reason == Reason.DEADLINE);
         cancel();
         if (request.isInference()) {
             context.counters().ownReplies.increment();

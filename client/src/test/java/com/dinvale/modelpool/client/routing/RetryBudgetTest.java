@@ -1,5 +1,8 @@
 package com.dinvale.modelpool.client.routing;
 
+import java.util.List;
+import io.netty.util.AsciiString;
+import io.netty.buffer.Unpooled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -7,6 +10,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RetryBudgetTest {
+    private static GatewayRequest createRequest(String tenant) {
+        return new GatewayRequest("model", AsciiString.of("POST"), AsciiString.of("/"),
+                List.of(AsciiString.of("modelpool-tenant"), AsciiString.of(tenant)), Unpooled.EMPTY_BUFFER, 0, 0);
+    }
+
+    @Test
+    void floodOfOneTenantEndsOnlyItsOwnFailovers() {
+        ModelState model = new ModelState(ModelProfile.UNKNOWN);
+        for (int index = 0; index < 10_000; index++) {
+            model.recordOutcome(createRequest("small"), false);
+            model.recordOutcome(createRequest("flood"), true);
+        }
+
+        assertThat(model.tryAcquireFailover(createRequest("flood"))).isFalse();
+        assertThat(model.tryAcquireFailover(createRequest("small"))).isTrue();
+    }
+
     private final RetryBudget budget = new RetryBudget(2000);
 
     /** One in {@code overloadInterval} of the calls meets an overload. */

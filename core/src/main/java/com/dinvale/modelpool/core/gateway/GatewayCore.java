@@ -187,7 +187,8 @@ public final class GatewayCore<P> {
 
         @Override
         public boolean isDegraded() {
-            return GatewayCore.this.isDegraded();
+            // Without a share, every token must come from a peer in time.
+            return GatewayCore.this.isDegraded() || coordinator.getQuotas().getOwnShare() == 0;
         }
 
         @Override

@@ -141,7 +141,9 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             return;
         }
         if (previousTenant.equals(caller.getCaller().keyTenant())) {
-            route.host.acquireToken(model.getPolicy(), caller.isDuplicate(), this);
+            // A flood keeps the bucket below what a duplicate needs, and yields the token that this one takes.
+            boolean displacesFlood = !model.isCritical() && criteria.rank.isWithinShare() && criteria.rank.overtakes;
+            route.host.acquireToken(model.getPolicy(), caller.isDuplicate() && !displacesFlood, this);
         } else {
             acquireTenantToken(caller.getCaller().keyTenant());
         }
