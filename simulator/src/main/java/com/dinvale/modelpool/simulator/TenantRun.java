@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.simulator;
 
+import com.dinvale.modelpool.api.Outcome;
 import static com.dinvale.modelpool.simulator.World.MILLISECOND;
 import static com.dinvale.modelpool.simulator.World.SECOND;
 
@@ -115,6 +116,7 @@ final class TenantRun {
         int costFactor = 1;
 
         String lastRefusal = "";
+        int fallbackCount;
 
         private final double rate;
         private final Supplier<Caller> callers;
@@ -234,6 +236,7 @@ final class TenantRun {
         @Override
         public void onFailure(Failure failure, CallTrace trace) {
             source.lastRefusal = failure.message();
+source.fallbackCount += failure.reason().getOutcome() == Outcome.FALLBACK ? 1 : 0;
             if (attemptCount++ < source.retryCount) {
                 world.time.schedule(MILLISECOND, this::sendAttempt);
             } else {

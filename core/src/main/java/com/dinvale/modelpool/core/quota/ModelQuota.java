@@ -97,12 +97,10 @@ final class ModelQuota {
             admitCritical(callback, nowNanos);
         } else if (exceedsBacklogLimit(nowNanos)) {
             share.denyToken(callback, Long.MAX_VALUE);
+        } else if (protocol.takeSpareToken(callback.getReserveFraction(), nowNanos)) {
+            callback.onTokenGranted();
         } else if (protocol.isReserveReached(callback.getReserveFraction(), nowNanos)) {
-            if (protocol.takeSpareToken(callback.getReserveFraction(), nowNanos)) {
-                callback.onTokenGranted();
-            } else {
-                share.denyToken(callback, Long.MAX_VALUE);
-            }
+            share.denyToken(callback, Long.MAX_VALUE);
         } else if (protocol.takeToken(nowNanos)) {
             callback.onTokenGranted();
         } else if (protocol.isQuotaExhausted(nowNanos) || !protocol.awaitToken(callback, nowNanos)) {
@@ -119,6 +117,11 @@ final class ModelQuota {
         }
         if (reserveFraction > 0 && peers.isDegraded(nowNanos) && groupCeiling.isExhausted(reserveFraction, nowNanos)) {
             share.denyToken(callback, Long.MAX_VALUE);
+            return;
+        }
+        if (!peers.isDegraded(nowNanos) && protocol.takeSpareToken(reserveFraction, nowNanos)) {
+            ceiling.takeTokens(1, nowNanos);
+            callback.onTokenGranted();
             return;
         }
         if (!peers.isDegraded(nowNanos) && protocol.isReserveReached(reserveFraction, nowNanos)) {
@@ -152,13 +155,11 @@ final class ModelQuota {
 
     /** As {@link #takeOverdraft}, but charging the debt at once would spend the reserve, so it waits for spare tokens. */
     private void admitBeyondReserve(TokenCallback callback, long nowNanos) {
-        if (!protocol.takeSpareToken(callback.getReserveFraction(), nowNanos)) {
-            if (peers.ownShare >= 1 || deferredDebtCount + 1 > share.getOwnCapacity()) {
-                share.denyToken(callback, Long.MAX_VALUE);
-                return;
-            }
-            deferredDebtCount++;
+        if (peers.ownShare >= 1 || deferredDebtCount + 1 > share.getOwnCapacity()) {
+            share.denyToken(callback, Long.MAX_VALUE);
+            return;
         }
+        deferredDebtCount++;
         ceiling.takeTokens(1, nowNanos);
         callback.onTokenGranted();
     }

@@ -95,26 +95,21 @@ final class QuotaProtocol {
         return taken;
     }
 
-    /** Whether only the reserve is left, in the own bucket and, as far as is known, in those of the other gateways. */
-    boolean isReserveReached(double reserveFraction, long nowNanos) {
+    private boolean hasOnlyReserve(double reserveFraction, long nowNanos) {
         if (reserveFraction == 0) {
             return false;
         }
         share.useSurplus(nowNanos);
-        if (share.bucket.hasSpareToken(reserveFraction, nowNanos)) {
-            return false;
-        }
-        return loan != null
-                ? isAggregatorLost(nowNanos) || loan.borrower.isReserveReached(reserveFraction, nowNanos)
-                : isQuotaExhausted(nowNanos);
+        return !share.bucket.hasSpareToken(reserveFraction, nowNanos);
     }
 
-    /** For a request that {@link #isReserveReached} stops: takes a token that the aggregator has spared, and asks for more. */
+    /**
+     * If a lender's own bucket has only the reserve, takes a token that the aggregator has spared, and asks for more. An empty
+     * bucket asks anyway, so it prefetches only once the aggregator is down to the reserve too.
+     */
     boolean takeSpareToken(double reserveFraction, long nowNanos) {
-        if (aggregate != null) {
-            aggregate.collectShares(true, nowNanos);
-        }
-        if (loan == null) {
+        if (loan == null || !hasOnlyReserve(reserveFraction, nowNanos)
+                || (!share.bucket.hasSpareToken(0, nowNanos) && !loan.borrower.isReserveReached(reserveFraction, nowNanos))) {
             return false;
         }
         boolean taken = loan.borrower.takeSpareToken(reserveFraction, nowNanos);
@@ -123,6 +118,21 @@ final class QuotaProtocol {
         }
         scheduleTimer(nowNanos);
         return taken;
+    }
+
+    /** Whether only the reserve is left, in the own bucket and, as far as is known, in those of the other gateways. */
+    boolean isReserveReached(double reserveFraction, long nowNanos) {
+        if (!hasOnlyReserve(reserveFraction, nowNanos)) {
+            return false;
+        }
+        if (loan != null) {
+            return isAggregatorLost(nowNanos) || loan.borrower.isReserveReached(reserveFraction, nowNanos);
+        }
+        if (aggregate != null && role == QuotaRole.AGGREGATOR && aggregate.hasAllShares(nowNanos)) {
+            // The refusal is demand too, without which the loans would relax.
+            aggregate.collectShares(true, nowNanos);
+        }
+        return isQuotaExhausted(nowNanos);
     }
 
     /** For a request without a token: whether no other gateway has one either. */

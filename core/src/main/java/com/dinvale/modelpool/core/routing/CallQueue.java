@@ -123,7 +123,7 @@ final class CallQueue<P> {
             } else if (target == null) {
                 skippedCount++;
                 lacksCapacity |= call.criteria.acceptsEveryReplica();
-            } else if (admission.estimateWorkerWaitNanos(target, call.criteria.rank) + model.getExecutionNanos()
+            } else if (call.criteria.rank.shortenWait(target.waitNanos()) + model.getExecutionNanos()
                             > call.getRemainingNanos(nowNanos)
                     && (target.queuePosition() > 0 || !admission.claimMeasurement(nowNanos))) {
                 // It would only take a slot from a call that can finish. Its deadline timer ends it.

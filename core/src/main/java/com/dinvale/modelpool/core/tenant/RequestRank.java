@@ -48,7 +48,7 @@ public final class RequestRank {
     public final double precedingSlots;
 
     /** The part of a queue that the request does not overtake. */
-    public final double queueFraction;
+    private final double queueFraction;
 
     /** Whether requests of a higher rank are a noticeable part of the traffic. */
     public final boolean overtakes;
@@ -81,6 +81,11 @@ public final class RequestRank {
     /** Whether the model has had requests of other ranks. */
     public boolean hasCompetitors() {
         return overtakes || precedingFraction > 0;
+    }
+
+    /** Converts the time in which a worker would start all that it has queued into the time for what this request does not overtake. */
+    public long shortenWait(long queueNanos) {
+        return (long) ((double) queueNanos * queueFraction);
     }
 
     public void recordAdmission() {

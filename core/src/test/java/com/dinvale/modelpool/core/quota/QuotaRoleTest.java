@@ -198,7 +198,7 @@ class QuotaRoleTest {
     @Test
     void onePauseDoesNotMakeAPeerLookDistant() {
         PeerSession peer = new PeerSession("peer", 1);
-        peer.recordRoundTrip(600_000_000);
+        peer.recordRoundTrip(600_000_000, SECOND);
 
         assertThat(peer.roundTripNanos).isLessThan(3_000_000);
     }

@@ -125,7 +125,7 @@ public final class CapacityAdmission {
         }
         boolean shallow = replicas.isShallow(target);
         long waitNanos = target != null
-                ? estimateWorkerWaitNanos(target, rank)
+                ? stretchWait(rank.shortenWait(target.waitNanos()), rank)
                 : stretchWait(estimateGatewayWaitNanos(rank, nowNanos), rank);
         congestedNanos = waitNanos > executionNanos ? nowNanos : congestedNanos;
         if (!shallow || waitNanos > executionNanos) {
@@ -153,10 +153,6 @@ public final class CapacityAdmission {
                     + " ready replicas, all busy; the expected wait is " + formatMillis(waitNanos));
         }
         return null;
-    }
-
-    public long estimateWorkerWaitNanos(Target target, RequestRank rank) {
-        return stretchWait((long) ((double) target.waitNanos() * rank.queueFraction), rank);
     }
 
     /**
