@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.cli;
 
-import com.dinvale.modelpool.cli.status.UsageCommand;
 import com.dinvale.modelpool.cli.admin.ApplyCommand;
 import com.dinvale.modelpool.cli.admin.ApproveCommand;
 import com.dinvale.modelpool.cli.admin.BootstrapCommand;
@@ -42,6 +41,7 @@ import com.dinvale.modelpool.cli.status.EventsCommand;
 import com.dinvale.modelpool.cli.status.LogsCommand;
 import com.dinvale.modelpool.cli.status.StatusCommand;
 import com.dinvale.modelpool.cli.status.UncordonCommand;
+import com.dinvale.modelpool.cli.status.UsageCommand;
 import com.dinvale.modelpool.cli.status.WorkersCommand;
 import java.util.List;
 
@@ -76,7 +76,7 @@ final class Subcommands {
             GatewaysCommand.class,
             StatusCommand.class,
             DescribeCommand.class,
-UsageCommand.class,
+            UsageCommand.class,
             EventsCommand.class,
             LogsCommand.class,
             DrainCommand.class,

@@ -1,14 +1,11 @@
 package com.dinvale.modelpool.controller;
 
-import com.dinvale.modelpool.controller.usage.UsageService;
-import com.dinvale.modelpool.controller.usage.UsageStore;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.MemberStatus;
-import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.controller.admin.AdminServer;
@@ -34,6 +31,8 @@ import com.dinvale.modelpool.controller.raft.PeerNetwork;
 import com.dinvale.modelpool.controller.raft.PeerRequestHandler;
 import com.dinvale.modelpool.controller.raft.RaftMember;
 import com.dinvale.modelpool.controller.store.StoreMaintenance;
+import com.dinvale.modelpool.controller.usage.UsageService;
+import com.dinvale.modelpool.controller.usage.UsageStore;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
@@ -125,13 +124,11 @@ public final class ControllerNode implements RunningNode {
                 metrics::recordAdminCall);
         PeerRequestHandler peerHandler = new PeerRequestHandler(supervisor);
         Transport transport = new Transport(linkThread.getIoLoop(), node.security());
-        network.listen(
-                node.getListenAddress(settings.raftPort()),
-                request -> switch (request.getKind()) {
- case FORWARD_CALL -> leaderEndpoint.handleForwarded(request.getBody());
- case GET_USAGE, STORE_USAGE -> usageStore.handleRequest(request);
- default -> peerHandler.handleRequest(request);
- });
+        network.listen(node.getListenAddress(settings.raftPort()), request -> switch (request.getKind()) {
+            case FORWARD_CALL -> leaderEndpoint.handleForwarded(request.getBody());
+            case GET_USAGE, STORE_USAGE -> usageStore.handleRequest(request);
+            default -> peerHandler.handleRequest(request);
+        });
         Transport.Listener linkListener = LinkProtocol.createControl()
                 .listen(
                         transport,
@@ -202,7 +199,8 @@ public final class ControllerNode implements RunningNode {
                         ? List.of(placement, history, usage, placement.createLogService())
                         : List.of(
                                 placement,
-history, usage,
+                                history,
+                                usage,
                                 placement.createLogService(),
                                 new StoreMaintenance(
                                         store,

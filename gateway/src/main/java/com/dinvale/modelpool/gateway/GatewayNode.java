@@ -143,7 +143,8 @@ public final class GatewayNode implements RunningNode {
         frontend.close();
         CompletableFuture<Boolean> flushed = new CompletableFuture<>();
         loop.execute(() -> coordination.flushUsage(() -> flushed.complete(true)));
-        if (!flushed.completeOnTimeout(false, USAGE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+        if (!flushed.completeOnTimeout(false, USAGE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join()) {
             LOG.warn("the leader did not confirm this gateway's last usage within {} s", USAGE_TIMEOUT_SECONDS);
         }
         CompletableFuture<Void> removal = new CompletableFuture<>();

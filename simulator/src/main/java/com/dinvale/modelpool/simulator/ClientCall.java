@@ -74,7 +74,9 @@ final class ClientCall implements InferenceCall<String> {
     public Caller getCaller() {
         long number = Long.parseLong(request.input);
         String tenant = number % 2 == 0 ? "large" : "tenant-" + (number % 7 == 0 ? number : number % 5);
-        return world.unusualRequestChance == 0 ? Caller.ANONYMOUS : new Caller("backend", "backend", tenant, number % 10 == 0);
+        return world.unusualRequestChance == 0
+                ? Caller.ANONYMOUS
+                : new Caller("backend", "backend", tenant, number % 10 == 0);
     }
 
     @Override

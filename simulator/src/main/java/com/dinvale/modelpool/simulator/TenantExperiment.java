@@ -19,6 +19,8 @@ public final class TenantExperiment {
         ONE_GATEWAY,
         RETRIES,
         NEW_NAMES,
+        /** As {@link #ONE_GATEWAY}, with log-normal service times. */
+        VARYING_SERVICE,
         /** The first gateway dies in the middle of the flood. */
         GATEWAY_DEATH
     }
@@ -44,6 +46,7 @@ public final class TenantExperiment {
             createSurge("quota, one of 30 dies", MANY_QUOTA, Flood.GATEWAY_DEATH),
             createSurge("capacity", CAPACITY, Flood.EVEN),
             createSurge("capacity, one gateway", CAPACITY, Flood.ONE_GATEWAY),
+            createSurge("capacity, varying service time", CAPACITY, Flood.VARYING_SERVICE),
             createSurge("capacity, retries", CAPACITY, Flood.RETRIES),
             createSurge("capacity, gateway dies", CAPACITY, Flood.GATEWAY_DEATH),
             createSurge("capacity, 30 gateways", MANY_CAPACITY, Flood.EVEN),
@@ -131,13 +134,14 @@ public final class TenantExperiment {
 
     private Outcome runTraffic(long seed, boolean flooded, boolean named) {
         TenantRun run = new TenantRun(pool, seed);
+        run.serviceDeviation = flood == Flood.VARYING_SERVICE ? 0.3 : 0;
         Source others = run.addSource(otherRate, named ? run.createZipfCallers(tenantCount) : () -> Caller.ANONYMOUS);
         run.runFor(WARM_UP_SECONDS);
         if (flooded) {
             Supplier<Caller> callers =
                     () -> TenantRun.nameTenant(flood == Flood.NEW_NAMES ? "new-" + run.world.getNanos() : "flood");
             Source source = run.addSource(floodRate, named ? callers : () -> Caller.ANONYMOUS);
-            source.singleGateway = flood == Flood.ONE_GATEWAY;
+            source.singleGateway = flood == Flood.ONE_GATEWAY || flood == Flood.VARYING_SERVICE;
             source.retryCount = flood == Flood.RETRIES ? 8 : 0;
         }
         run.runFor(floodSeconds / 2.0);

@@ -1,11 +1,11 @@
 package com.dinvale.modelpool.simulator;
 
-import com.dinvale.modelpool.api.Outcome;
 import static com.dinvale.modelpool.simulator.World.MILLISECOND;
 import static com.dinvale.modelpool.simulator.World.SECOND;
 
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.TenantPolicy;
 import com.dinvale.modelpool.core.routing.CallHandle;
@@ -29,6 +29,9 @@ final class TenantRun {
 
     /** The gateways to which clients send. */
     final List<GatewayNode> reachableGateways;
+
+    /** Of the logarithm of a service time. */
+    double serviceDeviation;
 
     private final List<Source> sources = new ArrayList<>();
     private final long originNanos;
@@ -223,7 +226,10 @@ final class TenantRun {
         @Override
         public void onAdmitted(CallHandle<String> handle) {
             world.checker.recordAdmission(MODEL);
-            handle.submitInputs(WorkerNode.COST_PREFIX + 100 * source.costFactor);
+            double variation = serviceDeviation == 0
+                    ? 1
+                    : Math.exp(serviceDeviation * (world.random.nextGaussian() - serviceDeviation / 2));
+            handle.submitInputs(WorkerNode.COST_PREFIX + Math.round(100 * source.costFactor * variation));
         }
 
         @Override
@@ -236,7 +242,7 @@ final class TenantRun {
         @Override
         public void onFailure(Failure failure, CallTrace trace) {
             source.lastRefusal = failure.message();
-source.fallbackCount += failure.reason().getOutcome() == Outcome.FALLBACK ? 1 : 0;
+            source.fallbackCount += failure.reason().getOutcome() == Outcome.FALLBACK ? 1 : 0;
             if (attemptCount++ < source.retryCount) {
                 world.time.schedule(MILLISECOND, this::sendAttempt);
             } else {

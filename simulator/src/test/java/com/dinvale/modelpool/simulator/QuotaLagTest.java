@@ -29,10 +29,12 @@ class QuotaLagTest {
 
     @ParameterizedTest
     @CsvSource({"6500, 24, 0, 1", "6500, 8, 0, 0.5", "6500, 24, 100, 4", "16000, 24, 100, 1"})
-    void evenTrafficIsRefusedAboutAsWithFixedShares(int quotaRate, int stallingCount, int delayMillis, double maxExcessPoints) {
+    void evenTrafficIsRefusedAboutAsWithFixedShares(
+            int quotaRate, int stallingCount, int delayMillis, double maxExcessPoints) {
         world.startGateways(GATEWAY_COUNT, 300_000);
         Operator operator = new Operator(world);
-        operator.applyPool(List.of(operator.createModel("model", quotaRate, quotaRate / 4.0).build()));
+        operator.applyPool(List.of(
+                operator.createModel("model", quotaRate, quotaRate / 4.0).build()));
         world.time.advanceBy(3 * SECOND);
         world.network.delayNanos += delayMillis * MILLISECOND;
         world.network.reordering = delayMillis > 0;
@@ -43,7 +45,8 @@ class QuotaLagTest {
         for (int count = 0; count < offeredCount; count++) {
             int index = traffic.nextInt(GATEWAY_COUNT);
             GatewayNode gateway = world.gateways.get(index);
-            gateway.getProcess().deliverMessage(() -> fixedRefusedCount += fixedShares.takeToken(index, world.getNanos()) ? 0 : 1);
+            gateway.getProcess()
+                    .deliverMessage(() -> fixedRefusedCount += fixedShares.takeToken(index, world.getNanos()) ? 0 : 1);
             gateway.requestToken("model", granted -> refusedCount += granted ? 0 : 1);
             world.time.advanceBy((long) (traffic.nextExponential() * SECOND / 5650));
         }

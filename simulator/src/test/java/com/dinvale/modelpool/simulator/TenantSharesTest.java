@@ -43,6 +43,7 @@ class TenantSharesTest {
 
         assertThat(gold.getGoodput(5, 25)).isCloseTo(150, withinPercentage(10));
         assertThat(run.getGoodput(5, 25)).isCloseTo(200, withinPercentage(3));
+        assertThat(basic.fallbackCount).isLessThan(50);
         assertThat(basic.lastRefusal).contains("tenant 'basic' have reached its fair share");
     }
 
@@ -90,8 +91,15 @@ class TenantSharesTest {
     }
 
     static List<TenantExperiment> listExperiments() {
-        List<String> names = List.of("quota, one gateway", "critical quota", "critical capacity, one gateway", "quota 100", "8 slots, new names");
-        return TenantExperiment.STANDARD_SET.stream().filter(experiment -> names.contains(experiment.getName())).toList();
+        List<String> names = List.of(
+                "quota, one gateway",
+                "critical quota",
+                "critical capacity, one gateway",
+                "quota 100",
+                "8 slots, new names");
+        return TenantExperiment.STANDARD_SET.stream()
+                .filter(experiment -> names.contains(experiment.getName()))
+                .toList();
     }
 
     @ParameterizedTest

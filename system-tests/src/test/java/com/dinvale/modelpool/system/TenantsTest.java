@@ -21,11 +21,14 @@ class TenantsTest {
     private final Map<String, List<Long>> clientCounts = new TreeMap<>();
 
     private HttpResponse<String> sendRequest(TestCluster cluster, int gatewayIndex, String key, String tenant) {
-        HttpResponse<String> reply = cluster.sendHttp(cluster.createRequest("gateway-" + gatewayIndex, "/v2/models/shared/infer")
-                .header("Authorization", "Bearer " + key)
-                .header("modelpool-tenant", tenant)
-                .POST(BodyPublishers.ofString(BODY)));
-        clientCounts.merge(tenant, List.of(1L, reply.statusCode() == 200 ? 1L : 0L),
+        HttpResponse<String> reply =
+                cluster.sendHttp(cluster.createRequest("gateway-" + gatewayIndex, "/v2/models/shared/infer")
+                        .header("Authorization", "Bearer " + key)
+                        .header("modelpool-tenant", tenant)
+                        .POST(BodyPublishers.ofString(BODY)));
+        clientCounts.merge(
+                tenant,
+                List.of(1L, reply.statusCode() == 200 ? 1L : 0L),
                 (first, second) -> List.of(first.get(0) + second.get(0), first.get(1) + second.get(1)));
         return reply;
     }
@@ -35,7 +38,11 @@ class TenantsTest {
             var reply = cluster.getAdminClient().sendRequest("GET", "/v1/usage?window=total", null);
             Map<String, List<Long>> counts = new TreeMap<>();
             for (JsonNode row : reply.status() == 200 ? reply.parseJson().path("rows") : List.<JsonNode>of()) {
-                counts.put(row.path("tenant").asString(), List.of(row.path("requests").asLong(), row.path("results").asLong()));
+                counts.put(
+                        row.path("tenant").asString(),
+                        List.of(
+                                row.path("requests").asLong(),
+                                row.path("results").asLong()));
             }
             return counts.equals(clientCounts);
         });
@@ -56,14 +63,19 @@ class TenantsTest {
                     .path("key")
                     .asString();
             cluster.waitForReplicas("shared", 1);
-            TestCluster.waitUntil("a result", () -> sendRequest(cluster, 0, key, "acme").statusCode() == 200);
+            TestCluster.waitUntil(
+                    "a result", () -> sendRequest(cluster, 0, key, "acme").statusCode() == 200);
             for (int index = 0; index < 20; index++) {
                 sendRequest(cluster, index % 2, key, "tenant-" + index % 3);
             }
-            TestCluster.waitUntil("a refusal that names the tenant",
-                    () -> sendRequest(cluster, 1, key, "trial").body().contains("tenant 'trial', which is over its quota"));
+            TestCluster.waitUntil(
+                    "a refusal that names the tenant",
+                    () -> sendRequest(cluster, 1, key, "trial")
+                            .body()
+                            .contains("tenant 'trial', which is over its quota"));
             waitForExactTotals(cluster);
-            assertThat(cluster.runCommand("usage", "--by", "tenant,key", "--tenant", "acme").requireSuccess())
+            assertThat(cluster.runCommand("usage", "--by", "tenant,key", "--tenant", "acme")
+                            .requireSuccess())
                     .containsPattern("acme +backend +\\d+ +1 ")
                     .doesNotContain("trial");
             assertThat(cluster.runCommand("get").requireSuccess()).contains("name: trial");

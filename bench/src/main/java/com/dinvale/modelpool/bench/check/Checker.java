@@ -1,10 +1,10 @@
 package com.dinvale.modelpool.bench.check;
 
-import java.util.ArrayList;
 import com.dinvale.modelpool.bench.history.Attempt;
 import com.dinvale.modelpool.bench.history.History;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import com.dinvale.modelpool.bench.scenario.Workload.Model;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Checks a history against the promises P1 to P7, and against P8 if its scenario has tenants. */
@@ -22,9 +22,9 @@ public final class Checker {
                 new ApprovalCheck(history, faults, policies),
                 new ReserveCheck(history, faults, policies),
                 new OutageCheck(history, faults)));
- if (history.getWorkload().getScenario().traffic().stream().anyMatch(traffic -> traffic.tenants() != null)) {
- checks.add(new TenantCheck(history, faults));
- }
+        if (history.getWorkload().getScenario().traffic().stream().anyMatch(traffic -> traffic.tenants() != null)) {
+            checks.add(new TenantCheck(history, faults));
+        }
         StatusView.replaySamples(history, status -> checks.forEach(check -> check.observeStatus(status)));
         history.forEachAttempt(attempt -> {
             for (PromiseCheck check : checks) {

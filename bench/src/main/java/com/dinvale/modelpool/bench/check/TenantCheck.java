@@ -1,12 +1,12 @@
 package com.dinvale.modelpool.bench.check;
 
-import com.dinvale.modelpool.bench.scenario.Workload;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.Arrays;
 import com.dinvale.modelpool.bench.history.Attempt;
 import com.dinvale.modelpool.bench.history.History;
 import com.dinvale.modelpool.bench.history.ReplyCode;
+import com.dinvale.modelpool.bench.scenario.Workload;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -53,7 +53,8 @@ final class TenantCheck extends PromiseCheck {
     }
 
     private void countAttempt(Attempt attempt) {
-        Map<Integer, Counts> tenants = attempt.tenant > 0 && isMeasured(attempt) ? tenantsByPeriod.get(getPeriod(attempt)) : null;
+        Map<Integer, Counts> tenants =
+                attempt.tenant > 0 && isMeasured(attempt) ? tenantsByPeriod.get(getPeriod(attempt)) : null;
         if (tenants != null) {
             Counts counts = tenants.computeIfAbsent(attempt.tenant, _ -> new Counts());
             boolean judged = !faults.hasGatewayFault(attempt, _ -> true);
@@ -84,12 +85,18 @@ final class TenantCheck extends PromiseCheck {
         for (Workload.Model model : workload.getModels()) {
             int index = model.index();
             if (refusalCounts[index] > Math.ceilDiv(offeredCounts[index], MAX_LOSS_DIVISOR)) {
-                addViolation(() -> formatText("%d of %d requests for %s were refused within their tenants' shares",
+                addViolation(() -> formatText(
+                        "%d of %d requests for %s were refused within their tenants' shares",
                         refusalCounts[index], offeredCounts[index], model.name()));
             }
         }
         long offeredCount = Arrays.stream(offeredCounts).sum();
-        return createVerdict("P8", "tenants keep their fair shares", offeredCount > 0,
-                formatText("%d of %d requests beside a refused tenant were refused", Arrays.stream(refusalCounts).sum(), offeredCount));
+        return createVerdict(
+                "P8",
+                "tenants keep their fair shares",
+                offeredCount > 0,
+                formatText(
+                        "%d of %d requests beside a refused tenant were refused",
+                        Arrays.stream(refusalCounts).sum(), offeredCount));
     }
 }

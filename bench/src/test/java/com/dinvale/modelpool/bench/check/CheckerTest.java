@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.bench.check;
 
-import com.dinvale.modelpool.bench.history.History;
 import static com.dinvale.modelpool.bench.check.HistoryBuilder.INVOICES;
 import static com.dinvale.modelpool.bench.check.HistoryBuilder.RECEIPTS;
 import static com.dinvale.modelpool.bench.check.HistoryBuilder.convertTime;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.bench.history.Attempt;
+import com.dinvale.modelpool.bench.history.History;
 import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ClockCompared;
 import com.dinvale.modelpool.bench.history.HistoryEvent.DigestSeen;
@@ -70,13 +70,20 @@ class CheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"50, 2, true, HELD", "50, 3, true, VIOLATED", "51, 100, true, NOT_EXERCISED", "50, 3, false, NOT_EXERCISED"})
-    void tenantWithinHalfOfTheLargestShareIsRarelyRefused(int smallRate, int refusalCount, boolean floodRefused, Verdict.Status expected) {
+    @CsvSource({
+        "50, 2, true, HELD",
+        "50, 3, true, VIOLATED",
+        "51, 100, true, NOT_EXERCISED",
+        "50, 3, false, NOT_EXERCISED"
+    })
+    void tenantWithinHalfOfTheLargestShareIsRarelyRefused(
+            int smallRate, int refusalCount, boolean floodRefused, Verdict.Status expected) {
         for (int second = 0; second < 30; second++) {
             for (int index = 0; index < 200 + smallRate; index++) {
                 boolean small = index >= 200;
                 boolean refused = small ? (index - 200) * 30 + second < refusalCount : index >= 100 && floodRefused;
-                Attempt attempt = history.createRequest(INVOICES, second + index / 300.0, 0.001, refused ? ReplyCode.QUOTA_EXCEEDED : ReplyCode.RESULT);
+                Attempt attempt = history.createRequest(
+                        INVOICES, second + index / 300.0, 0.001, refused ? ReplyCode.QUOTA_EXCEEDED : ReplyCode.RESULT);
                 attempt.tenant = small ? 2 : 1;
                 history.addAttempt(attempt);
             }

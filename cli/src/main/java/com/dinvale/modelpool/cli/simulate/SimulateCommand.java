@@ -1,8 +1,8 @@
 package com.dinvale.modelpool.cli.simulate;
 
-import com.dinvale.modelpool.simulator.TenantExperiment;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.simulator.*;
+import com.dinvale.modelpool.simulator.TenantExperiment;
 import java.time.Duration;
 import java.util.*;
 import java.util.concurrent.*;
@@ -109,11 +109,20 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private void printTenantFairness() {
-        System.out.printf("%-32s %7s %16s %8s %14s %9s%n", "LIMIT AND FLOOD", "LOSS%", "WITHOUT_TENANTS%", "P99_MS", "ALONE_P99_MS", "GOODPUT%");
+        System.out.printf(
+                "%-32s %7s %16s %8s %14s %9s%n",
+                "LIMIT AND FLOOD", "LOSS%", "WITHOUT_TENANTS%", "P99_MS", "ALONE_P99_MS", "GOODPUT%");
         for (TenantExperiment experiment : TenantExperiment.STANDARD_SET) {
             TenantExperiment.Result result = experiment.runExperiment(firstSeed);
-            System.out.printf(Locale.ROOT, "%-32s %7.3f %16.1f %8.1f %14.1f %9.1f%n", experiment.getName(), 100 * result.lossRatio(),
-                    100 * result.anonymousLossRatio(), result.p99Millis(), result.aloneP99Millis(), 100 * result.goodputRatio());
+            System.out.printf(
+                    Locale.ROOT,
+                    "%-32s %7.3f %16.1f %8.1f %14.1f %9.1f%n",
+                    experiment.getName(),
+                    100 * result.lossRatio(),
+                    100 * result.anonymousLossRatio(),
+                    result.p99Millis(),
+                    result.aloneP99Millis(),
+                    100 * result.goodputRatio());
         }
     }
 

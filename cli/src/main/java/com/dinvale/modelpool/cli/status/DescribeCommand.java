@@ -1,10 +1,8 @@
 package com.dinvale.modelpool.cli.status;
 
-import tools.jackson.databind.node.MissingNode;
-import com.dinvale.modelpool.client.admin.AdminReply;
-import tools.jackson.databind.node.ObjectNode;
 import com.dinvale.modelpool.cli.admin.AdminCommand;
 import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.client.admin.AdminReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -12,11 +10,14 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Explains the state of one model. */
 @Command(
         name = "describe",
-        description = "Show which limit refuses a model's requests, its heaviest tenants, its replicas, its rollout and its last load error.")
+        description =
+                "Show which limit refuses a model's requests, its heaviest tenants, its replicas, its rollout and its last load error.")
 public final class DescribeCommand extends AdminCommand {
     private static final int TENANT_COUNT = 3;
 
@@ -65,11 +66,20 @@ public final class DescribeCommand extends AdminCommand {
                 "fallback_rate"));
         lines.add(formatLine("Slots", "%s required, %s supplied", traffic, "required_slots", "supplied_slots"));
         // A scoped token may not read usage, and a leader of release 0.4.0 has none.
-        AdminReply usage = client.sendRequest("GET", "/v1/usage?by=tenant&window=minute&limit=" + TENANT_COUNT + "&model=" + encodeUriPart(name), null);
+        AdminReply usage = client.sendRequest(
+                "GET",
+                "/v1/usage?by=tenant&window=minute&limit=" + TENANT_COUNT + "&model=" + encodeUriPart(name),
+                null);
         JsonNode tenants = usage.status() == 200 ? usage.parseJson().path("rows") : MissingNode.getInstance();
         if (tenants.valueStream().anyMatch(row -> !row.path("tenant").asString().isEmpty())) {
-            tenants.forEach(row -> lines.add(formatLine("Tenant", "'%s': %s requests, %s refused, %s slot seconds in the last minute",
-                    row, "tenant", "requests", "refusals", "slot_seconds")));
+            tenants.forEach(row -> lines.add(formatLine(
+                    "Tenant",
+                    "'%s': %s requests, %s refused, %s slot seconds in the last minute",
+                    row,
+                    "tenant",
+                    "requests",
+                    "refusals",
+                    "slot_seconds")));
         }
         if (tenants.isArray() && model instanceof ObjectNode object) {
             object.set("tenants", tenants);

@@ -29,7 +29,9 @@ public record GatewayRequest(
         int hash = 0;
         for (int index = 0; index < fields.size(); index += 2) {
             AsciiString name = fields.get(index);
-            if (name.contentEquals("authorization") || name.contentEquals(Caller.TENANT_HEADER) || name.contentEquals(Caller.PRIORITY_HEADER)) {
+            if (name.contentEquals("authorization")
+                    || name.contentEquals(Caller.TENANT_HEADER)
+                    || name.contentEquals(Caller.PRIORITY_HEADER)) {
                 hash += fields.get(index + 1).toString().hashCode();
             }
         }

@@ -264,8 +264,7 @@ final class RoutedCall {
         if (!attempts.isEmpty()) {
             return;
         }
-        if (!bodyReleased
-                && (reachedGateway ? acquireFailover() : attemptCount < THRESHOLDS.maxAttempts())) {
+        if (!bodyReleased && (reachedGateway ? acquireFailover() : attemptCount < THRESHOLDS.maxAttempts())) {
             nextAttemptNanos = System.nanoTime();
             sendOrWait();
         } else {

@@ -1,18 +1,24 @@
 package com.dinvale.modelpool.client.routing;
 
-import java.util.List;
-import io.netty.util.AsciiString;
-import io.netty.buffer.Unpooled;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.netty.util.AsciiString;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RetryBudgetTest {
     private static GatewayRequest createRequest(String tenant) {
-        return new GatewayRequest("model", AsciiString.of("POST"), AsciiString.of("/"),
-                List.of(AsciiString.of("modelpool-tenant"), AsciiString.of(tenant)), Unpooled.EMPTY_BUFFER, 0, 0);
+        return new GatewayRequest(
+                "model",
+                AsciiString.of("POST"),
+                AsciiString.of("/"),
+                List.of(AsciiString.of("modelpool-tenant"), AsciiString.of(tenant)),
+                Unpooled.EMPTY_BUFFER,
+                0,
+                0);
     }
 
     @Test

@@ -38,7 +38,8 @@ public final class UsageService implements LeaderService {
      * @param rowCount before the limit
      * @param missingGateways those whose latest counts the rows may lack
      */
-    record UsageView(String window, String since, List<String> missingGateways, int rowCount, List<Map<String, Object>> rows) {}
+    record UsageView(
+            String window, String since, List<String> missingGateways, int rowCount, List<Map<String, Object>> rows) {}
 
     private final LeaderContext context;
     private final UsageStore store;
@@ -60,8 +61,10 @@ public final class UsageService implements LeaderService {
         this.store = store;
         this.loop = loop;
         String clusterId = context.getPolicy().getSettings().getClusterId();
-        ledger = store.fetchNewest(clusterId).thenApplyAsync(
-                checkpoint -> new UsageLedger(clusterId, checkpoint, System.currentTimeMillis()), store.getExecutor());
+        ledger = store.fetchNewest(clusterId)
+                .thenApplyAsync(
+                        checkpoint -> new UsageLedger(clusterId, checkpoint, System.currentTimeMillis()),
+                        store.getExecutor());
         timer = context.getScheduler().scheduleRepeating(CHECKPOINT_PERIOD_NANOS, this::publishCheckpoint);
     }
 
@@ -77,15 +80,22 @@ public final class UsageService implements LeaderService {
         }
         UsageReport report = message.getUsageReport();
         long incarnation = session.getHello().getIncarnation();
-        ledger.thenApplyAsync(sums -> sums.applyReport(incarnation, report, System.currentTimeMillis()), store.getExecutor())
-                .thenAcceptAsync(sequence -> {
-                    if (waitingSessions.remove(session)) {
-                        session.send(ControllerMessage.newBuilder().setUsageAck(UsageAck.newBuilder().setSequence(sequence)).build());
-                        if (report.getCurrent()) {
-                            currentNanosByGateway.put(session.getHello().getNodeId(), context.getScheduler().getNanos());
-                        }
-                    }
-                }, loop);
+        ledger.thenApplyAsync(
+                        sums -> sums.applyReport(incarnation, report, System.currentTimeMillis()), store.getExecutor())
+                .thenAcceptAsync(
+                        sequence -> {
+                            if (waitingSessions.remove(session)) {
+                                session.send(ControllerMessage.newBuilder()
+                                        .setUsageAck(UsageAck.newBuilder().setSequence(sequence))
+                                        .build());
+                                if (report.getCurrent()) {
+                                    currentNanosByGateway.put(
+                                            session.getHello().getNodeId(),
+                                            context.getScheduler().getNanos());
+                                }
+                            }
+                        },
+                        loop);
     }
 
     @Override
@@ -97,28 +107,43 @@ public final class UsageService implements LeaderService {
     }
 
     private void publishCheckpoint() {
-        ledger.thenAcceptAsync(sums -> {
-            if (sums.getRequestCount() != publishedRequestCount) {
-                publishedRequestCount = sums.getRequestCount();
-                store.publishCheckpoint(sums.createCheckpoint());
-            }
-        }, store.getExecutor());
+        ledger.thenAcceptAsync(
+                sums -> {
+                    if (sums.getRequestCount() != publishedRequestCount) {
+                        publishedRequestCount = sums.getRequestCount();
+                        store.publishCheckpoint(sums.createCheckpoint());
+                    }
+                },
+                store.getExecutor());
     }
 
     private CompletableFuture<UsageView> getUsage(AdminRequest request) {
         Map<String, String> filters = new HashMap<>(request.parameters());
         filters.keySet().retainAll(UsageQuery.DIMENSIONS);
-        UsageQuery query = new UsageQuery(List.of(request.parameters().getOrDefault("by", "tenant").split(",", -1)), filters);
+        UsageQuery query = new UsageQuery(
+                List.of(request.parameters().getOrDefault("by", "tenant").split(",", -1)), filters);
         UsageLedger.Window window = parseWindow(request.parameters().getOrDefault("window", "hour"));
         long limit = Math.min(request.getLong("limit", MAX_REPLY_ROWS), MAX_REPLY_ROWS);
         // After one interval, the gateways have reported every reply that preceded the call.
         long delayNanos = window == UsageLedger.Window.MINUTE ? 0 : UsageReporter.INTERVAL_NANOS * 3 / 2;
-        return CompletableFuture.supplyAsync(this::listMissingGateways, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, loop))
-                .thenCombineAsync(ledger, (missingIds, sums) -> {
-                    UsageLedger.Result result = sums.runQuery(query, window, System.currentTimeMillis());
-                    return new UsageView(window.name().toLowerCase(Locale.ROOT), Instant.ofEpochMilli(result.sinceMillis()).toString(),
-                            missingIds, result.rows().size(), result.rows().stream().limit(limit).map(row -> formatRow(query, row)).toList());
-                }, store.getExecutor());
+        return CompletableFuture.supplyAsync(
+                        this::listMissingGateways,
+                        CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, loop))
+                .thenCombineAsync(
+                        ledger,
+                        (missingIds, sums) -> {
+                            UsageLedger.Result result = sums.runQuery(query, window, System.currentTimeMillis());
+                            return new UsageView(
+                                    window.name().toLowerCase(Locale.ROOT),
+                                    Instant.ofEpochMilli(result.sinceMillis()).toString(),
+                                    missingIds,
+                                    result.rows().size(),
+                                    result.rows().stream()
+                                            .limit(limit)
+                                            .map(row -> formatRow(query, row))
+                                            .toList());
+                        },
+                        store.getExecutor());
     }
 
     private static UsageLedger.Window parseWindow(String name) {

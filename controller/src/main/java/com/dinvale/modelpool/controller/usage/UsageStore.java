@@ -32,7 +32,12 @@ public final class UsageStore {
     private final Path file;
     private final PeerNetwork network;
     private final Executor executor = new ThreadPoolExecutor(
-            0, 1, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("usage").daemon().factory());
+            0,
+            1,
+            5,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("usage").daemon().factory());
 
     private UsageCheckpoint checkpoint = UsageCheckpoint.getDefaultInstance();
     private volatile CompletableFuture<?> lastCopies = CompletableFuture.completedFuture(null);
@@ -59,43 +64,51 @@ public final class UsageStore {
 
     /** Answers {@code GET_USAGE} and {@code STORE_USAGE}. */
     public CompletableFuture<ByteString> handleRequest(PeerRequest request) {
-        return CompletableFuture.supplyAsync(() -> {
-            if (request.getKind() == PeerRequest.Kind.GET_USAGE) {
-                return checkpoint.toByteString();
-            }
-            storeIfNewer(Futures.parseBody(UsageCheckpoint.parser(), request.getBody()));
-            return ByteString.EMPTY;
-        }, executor);
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    if (request.getKind() == PeerRequest.Kind.GET_USAGE) {
+                        return checkpoint.toByteString();
+                    }
+                    storeIfNewer(Futures.parseBody(UsageCheckpoint.parser(), request.getBody()));
+                    return ByteString.EMPTY;
+                },
+                executor);
     }
 
     /** Completes on the store's thread with the newest checkpoint of {@code clusterId} that a reachable controller has. */
     CompletableFuture<UsageCheckpoint> fetchNewest(String clusterId) {
         List<CompletableFuture<ByteString>> replies = callPeers(PeerRequest.Kind.GET_USAGE, ByteString.EMPTY);
-        return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new)).thenApplyAsync(_ -> {
-            replies.stream()
-                    .map(reply -> Futures.parseBody(UsageCheckpoint.parser(), reply.join()))
-                    .filter(other -> other.getClusterId().equals(clusterId))
-                    .forEach(this::storeIfNewer);
-            return checkpoint;
-        }, executor);
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+                .thenApplyAsync(
+                        _ -> {
+                            replies.stream()
+                                    .map(reply -> Futures.parseBody(UsageCheckpoint.parser(), reply.join()))
+                                    .filter(other -> other.getClusterId().equals(clusterId))
+                                    .forEach(this::storeIfNewer);
+                            return checkpoint;
+                        },
+                        executor);
     }
 
     /** Must run on the store's thread. */
     void publishCheckpoint(UsageCheckpoint next) {
-        lastCopies = CompletableFuture.allOf(callPeers(PeerRequest.Kind.STORE_USAGE, next.toByteString()).toArray(CompletableFuture[]::new));
+        lastCopies = CompletableFuture.allOf(
+                callPeers(PeerRequest.Kind.STORE_USAGE, next.toByteString()).toArray(CompletableFuture[]::new));
         storeIfNewer(next);
     }
 
     /** A controller that does not answer, or runs release 0.4.0, counts as one without a checkpoint. */
     private List<CompletableFuture<ByteString>> callPeers(PeerRequest.Kind kind, ByteString body) {
         return network.listConnectedIds().stream()
-                .map(id -> network.sendCall(id, PeerRequest.newBuilder().setKind(kind).setBody(body), PEER_TIMEOUT)
+                .map(id -> network.sendCall(
+                                id, PeerRequest.newBuilder().setKind(kind).setBody(body), PEER_TIMEOUT)
                         .exceptionally(_ -> ByteString.EMPTY))
                 .toList();
     }
 
     private void storeIfNewer(UsageCheckpoint next) {
-        if (next.getClusterId().equals(checkpoint.getClusterId()) && next.getRequestCount() <= checkpoint.getRequestCount()) {
+        if (next.getClusterId().equals(checkpoint.getClusterId())
+                && next.getRequestCount() <= checkpoint.getRequestCount()) {
             return;
         }
         checkpoint = next;

@@ -45,7 +45,8 @@ final class PeerSession {
 
     void recordRoundTrip(long sampleNanos, long nowNanos) {
         // One stall delays several messages, and says little about the next seconds.
-        if (lastSampleNanos >= 0 && sampleNanos - lastSampleNanos > THRESHOLDS.waitTimeoutNanos()
+        if (lastSampleNanos >= 0
+                && sampleNanos - lastSampleNanos > THRESHOLDS.waitTimeoutNanos()
                 && nowNanos - lastStallNanos > THRESHOLDS.contactNanos()) {
             boolean repeated = lastStallNanos != 0 && nowNanos - lastStallNanos < THRESHOLDS.demandWindowNanos();
             unreliableUntilNanos = repeated ? nowNanos + THRESHOLDS.demandWindowNanos() : 0;

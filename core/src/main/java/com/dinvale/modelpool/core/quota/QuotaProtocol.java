@@ -108,8 +108,10 @@ final class QuotaProtocol {
      * bucket asks anyway, so it prefetches only once the aggregator is down to the reserve too.
      */
     boolean takeSpareToken(double reserveFraction, long nowNanos) {
-        if (loan == null || !hasOnlyReserve(reserveFraction, nowNanos)
-                || (!share.bucket.hasSpareToken(0, nowNanos) && !loan.borrower.isReserveReached(reserveFraction, nowNanos))) {
+        if (loan == null
+                || !hasOnlyReserve(reserveFraction, nowNanos)
+                || (!share.bucket.hasSpareToken(0, nowNanos)
+                        && !loan.borrower.isReserveReached(reserveFraction, nowNanos))) {
             return false;
         }
         boolean taken = loan.borrower.takeSpareToken(reserveFraction, nowNanos);

@@ -50,7 +50,9 @@ public final class UsageLedger {
         if (own) {
             requestCount = checkpoint.getRequestCount();
             UsageTable.decodeRows(checkpoint.getRows(), this::internName, totals::addRow);
-            checkpoint.getSourcesList().forEach(source -> sequencesByIncarnation.put(source.getIncarnation(), source.getSequence()));
+            checkpoint
+                    .getSourcesList()
+                    .forEach(source -> sequencesByIncarnation.put(source.getIncarnation(), source.getSequence()));
         }
     }
 
@@ -101,8 +103,8 @@ public final class UsageLedger {
                 .setSinceMillis(sinceMillis)
                 .setRequestCount(requestCount)
                 .setRows(totals.encodeRows());
-        sequencesByIncarnation.forEach((incarnation, sequence) ->
-                checkpoint.addSources(UsageSource.newBuilder().setIncarnation(incarnation).setSequence(sequence)));
+        sequencesByIncarnation.forEach((incarnation, sequence) -> checkpoint.addSources(
+                UsageSource.newBuilder().setIncarnation(incarnation).setSequence(sequence)));
         return checkpoint.build();
     }
 
@@ -134,7 +136,8 @@ public final class UsageLedger {
 
         Result runQuery(UsageQuery query, long nowMillis) {
             openTable(nowMillis);
-            return new Result(Math.max(startMillis, (intervals.getLast().number - INTERVAL_COUNT) * intervalMillis),
+            return new Result(
+                    Math.max(startMillis, (intervals.getLast().number - INTERVAL_COUNT) * intervalMillis),
                     query.collectRows(intervals.stream().map(Interval::table).toList()));
         }
     }

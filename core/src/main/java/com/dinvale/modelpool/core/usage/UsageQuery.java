@@ -1,9 +1,9 @@
 package com.dinvale.modelpool.core.usage;
 
-import java.util.Arrays;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.core.usage.UsageTable.Counts;
 import com.dinvale.modelpool.core.usage.UsageTable.Part;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,15 +23,20 @@ public record UsageQuery(List<String> dimensions, Map<String, String> filters) {
     public record Row(List<String> names, Counts counts) {}
 
     public UsageQuery {
-        if (dimensions.isEmpty() || !DIMENSIONS.containsAll(dimensions) || dimensions.stream().distinct().count() < dimensions.size()) {
-            throw new InvalidInputException("by is '" + String.join(",", dimensions) + "'; expected one or more of " + String.join(", ", DIMENSIONS));
+        if (dimensions.isEmpty()
+                || !DIMENSIONS.containsAll(dimensions)
+                || dimensions.stream().distinct().count() < dimensions.size()) {
+            throw new InvalidInputException("by is '" + String.join(",", dimensions) + "'; expected one or more of "
+                    + String.join(", ", DIMENSIONS));
         }
     }
 
     /** Returns the rows by slot time and then by requests, the largest first. */
     List<Row> collectRows(Iterable<UsageTable> tables) {
         // Of a row that is split, the query reads the part that has the names which it selects, or else groups by.
-        boolean needsModel = filters.isEmpty() ? dimensions.contains("model") && !dimensions.contains("tenant") : filters.containsKey("model");
+        boolean needsModel = filters.isEmpty()
+                ? dimensions.contains("model") && !dimensions.contains("tenant")
+                : filters.containsKey("model");
         Part skippedPart = needsModel ? Part.TENANT : Part.MODEL;
         String tenantFilter = filters.get("tenant");
         String modelFilter = filters.get("model");
@@ -40,7 +45,10 @@ public record UsageQuery(List<String> dimensions, Map<String, String> filters) {
         Map<List<String>, Counts> groups = new HashMap<>();
         for (UsageTable table : tables) {
             table.forEachRow((part, tenant, model, key, counts) -> {
-                if (part != skippedPart && matches(modelFilter, model) && matches(tenantFilter, tenant) && matches(keyFilter, key)) {
+                if (part != skippedPart
+                        && matches(modelFilter, model)
+                        && matches(tenantFilter, tenant)
+                        && matches(keyFilter, key)) {
                     String[] names = new String[columns.length];
                     Arrays.setAll(names, index -> columns[index] == 0 ? tenant : columns[index] == 1 ? model : key);
                     groups.merge(List.of(names), counts, Counts::addCounts);

@@ -76,8 +76,10 @@ public final class UsageReporter {
         if (!sent && silent) {
             sendEmptyReport();
         }
-        while (!retained.isEmpty() && retained.element().sequence <= acknowledgedSequence
-                && (retainedBytes > MAX_RETAINED_BYTES || scheduler.getNanos() - retained.element().nanos > RETENTION_NANOS)) {
+        while (!retained.isEmpty()
+                && retained.element().sequence <= acknowledgedSequence
+                && (retainedBytes > MAX_RETAINED_BYTES
+                        || scheduler.getNanos() - retained.element().nanos > RETENTION_NANOS)) {
             retainedBytes -= retained.remove().rows.size();
         }
     }
@@ -112,7 +114,11 @@ public final class UsageReporter {
     private void sendReport(long sequence, ByteString rows, boolean current) {
         awaitingAck = true;
         sentNanos = scheduler.getNanos();
-        sender.accept(UsageReport.newBuilder().setSequence(sequence).setRows(rows).setCurrent(current).build());
+        sender.accept(UsageReport.newBuilder()
+                .setSequence(sequence)
+                .setRows(rows)
+                .setCurrent(current)
+                .build());
     }
 
     /** Runs {@code callback} once a leader has every count so far, which may be never. */

@@ -34,8 +34,11 @@ public final class UsageTable {
     /** {@code requestCount} also includes invalid requests and those that ended in a fallback. */
     public record Counts(long requestCount, long resultCount, long refusalCount, long slotMicros) {
         public Counts addCounts(Counts other) {
-            return new Counts(requestCount + other.requestCount, resultCount + other.resultCount,
-                    refusalCount + other.refusalCount, slotMicros + other.slotMicros);
+            return new Counts(
+                    requestCount + other.requestCount,
+                    resultCount + other.resultCount,
+                    refusalCount + other.refusalCount,
+                    slotMicros + other.slotMicros);
         }
     }
 
@@ -90,14 +93,19 @@ public final class UsageTable {
     }
 
     private int findOrAddRow(int part, String tenant, String model, String key) {
-        long mixed = ((tenant.hashCode() * 0x9E3779B97F4A7C15L + model.hashCode()) * 0x9E3779B97F4A7C15L + key.hashCode() + part)
+        long mixed = ((tenant.hashCode() * 0x9E3779B97F4A7C15L + model.hashCode()) * 0x9E3779B97F4A7C15L
+                        + key.hashCode()
+                        + part)
                 * 0xBF58476D1CE4E5B9L;
         int hash = (int) (mixed >>> 32);
         int position = hash & (index.length - 1);
         for (; index[position] != 0; position = (position + 1) & (index.length - 1)) {
             int row = index[position] - 1;
-            if (hashes[row] == hash && parts[row] == part && names[NAME_COUNT * row].equals(tenant)
-                    && names[NAME_COUNT * row + 1].equals(model) && names[NAME_COUNT * row + 2].equals(key)) {
+            if (hashes[row] == hash
+                    && parts[row] == part
+                    && names[NAME_COUNT * row].equals(tenant)
+                    && names[NAME_COUNT * row + 1].equals(model)
+                    && names[NAME_COUNT * row + 2].equals(key)) {
                 return row;
             }
         }
@@ -138,13 +146,20 @@ public final class UsageTable {
             rowCountsByWidth[getWidth(counters[COUNTER_COUNT * row])] += parts[row] == foldedPart ? 1 : 0;
         }
         int maxWidth = 0;
-        for (int count = rowCountsByWidth[0]; count < sizesByPart[foldedPart] / 4; count += rowCountsByWidth[maxWidth]) {
+        for (int count = rowCountsByWidth[0];
+                count < sizesByPart[foldedPart] / 4;
+                count += rowCountsByWidth[maxWidth]) {
             maxWidth++;
         }
         int foldedWidth = maxWidth;
         UsageTable next = new UsageTable(maxWholeRows);
         forEachRow((part, tenant, model, key, counts) -> next.addFolded(
-                part, tenant, model, key, counts, part == PARTS[foldedPart] && getWidth(counts.requestCount) <= foldedWidth));
+                part,
+                tenant,
+                model,
+                key,
+                counts,
+                part == PARTS[foldedPart] && getWidth(counts.requestCount) <= foldedWidth));
         size = next.size;
         System.arraycopy(next.sizesByPart, 0, sizesByPart, 0, PARTS.length);
         parts = next.parts;
@@ -173,7 +188,11 @@ public final class UsageTable {
     public void forEachRow(RowConsumer consumer) {
         for (int row = 0; row < size; row++) {
             int offset = COUNTER_COUNT * row;
-            consumer.acceptRow(PARTS[parts[row]], names[NAME_COUNT * row], names[NAME_COUNT * row + 1], names[NAME_COUNT * row + 2],
+            consumer.acceptRow(
+                    PARTS[parts[row]],
+                    names[NAME_COUNT * row],
+                    names[NAME_COUNT * row + 1],
+                    names[NAME_COUNT * row + 2],
                     new Counts(counters[offset], counters[offset + 1], counters[offset + 2], counters[offset + 3]));
         }
     }
@@ -224,7 +243,11 @@ public final class UsageTable {
                     }
                     rowNames[column] = knownNames.get(number);
                 }
-                consumer.acceptRow(part, rowNames[0], rowNames[1], rowNames[2],
+                consumer.acceptRow(
+                        part,
+                        rowNames[0],
+                        rowNames[1],
+                        rowNames[2],
                         new Counts(input.readUInt64(), input.readUInt64(), input.readUInt64(), input.readUInt64()));
             }
         } catch (IOException e) {

@@ -136,7 +136,8 @@ class BatchRoutingTest {
                                         request -> sameKey ? request.caller.tenant() : request.caller.keyName(),
                                         toList())))
                         .values())
-                .containsExactlyInAnyOrder(List.of("key-0"), nCopies(4, "key-1"), nCopies(4, "key-2"), nCopies(4, "key-0"));
+                .containsExactlyInAnyOrder(
+                        List.of("key-0"), nCopies(4, "key-1"), nCopies(4, "key-2"), nCopies(4, "key-0"));
     }
 
     @Test

@@ -41,7 +41,8 @@ class UsageTest {
     private void deliverReport(UsageReport report) {
         sendInSession(() -> {
             long sequence = ledger.applyReport(7, report, time.getNanos() / MILLISECOND);
-            sendInSession(() -> reporter.onAck(UsageAck.newBuilder().setSequence(sequence).build()));
+            sendInSession(() ->
+                    reporter.onAck(UsageAck.newBuilder().setSequence(sequence).build()));
         });
     }
 
@@ -56,15 +57,21 @@ class UsageTest {
     }
 
     private static Map<String, Long> countRequests(List<UsageQuery.Row> rows) {
-        return rows.stream().collect(Collectors.toMap(row -> String.join(" ", row.names()), row -> row.counts().requestCount()));
+        return rows.stream()
+                .collect(Collectors.toMap(
+                        row -> String.join(" ", row.names()),
+                        row -> row.counts().requestCount()));
     }
 
-    private static Map<String, Long> countRequests(UsageTable table, Map<String, String> filters, String... dimensions) {
+    private static Map<String, Long> countRequests(
+            UsageTable table, Map<String, String> filters, String... dimensions) {
         return countRequests(new UsageQuery(List.of(dimensions), filters).collectRows(List.of(table)));
     }
 
     private Map<String, Long> countByTenant(Window window) {
-        return countRequests(ledger.runQuery(new UsageQuery(List.of("tenant"), Map.of()), window, time.getNanos() / MILLISECOND).rows());
+        return countRequests(
+                ledger.runQuery(new UsageQuery(List.of("tenant"), Map.of()), window, time.getNanos() / MILLISECOND)
+                        .rows());
     }
 
     @ParameterizedTest
@@ -100,7 +107,7 @@ class UsageTest {
     void windowsForgetOldCountsAndTotalsDoNot() {
         reporter.onLeaderConnected();
         for (String tenant : List.of("old", "recent", "new")) {
-            time.advanceBy((tenant.equals("recent") ? 4300 : 75) * 1000 * MILLISECOND);
+            time.advanceBy((tenant.equals("recent") ? 4300 : 75) * 1000L * MILLISECOND);
             unreported.addRow(Part.WHOLE, tenant, "model", "key", RESULT);
         }
         time.advanceBy(1000 * MILLISECOND);
@@ -113,7 +120,8 @@ class UsageTest {
     @Test
     void checkpointOfAnotherClusterIsIgnored() {
         unreported.addRow(Part.WHOLE, "tenant", "model", "key", RESULT);
-        ledger.applyReport(7, UsageReport.newBuilder().setSequence(1).setRows(takeRows()).build(), 0);
+        ledger.applyReport(
+                7, UsageReport.newBuilder().setSequence(1).setRows(takeRows()).build(), 0);
         assertThat(countByTenant(Window.TOTAL)).containsOnlyKeys("tenant");
         ledger = new UsageLedger("other", ledger.createCheckpoint(), 0);
 

@@ -1,10 +1,7 @@
 package com.dinvale.modelpool.gateway.coordination;
 
-import com.dinvale.modelpool.gateway.telemetry.UsageMeter;
-import com.dinvale.modelpool.core.usage.UsageReporter;
-import com.dinvale.modelpool.api.proto.UsageReport;
-import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
@@ -18,6 +15,7 @@ import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PeerMessage;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.UsageReport;
 import com.dinvale.modelpool.api.proto.Welcome;
 import com.dinvale.modelpool.api.proto.WorkerAddress;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
@@ -27,8 +25,11 @@ import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import com.dinvale.modelpool.core.quota.QuotaManager;
 import com.dinvale.modelpool.core.recovery.EpochPromises;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
+import com.dinvale.modelpool.core.tenant.TenantShares;
+import com.dinvale.modelpool.core.usage.UsageReporter;
 import com.dinvale.modelpool.gateway.backend.ByteBufPayloads;
 import com.dinvale.modelpool.gateway.backend.RoutingBackend;
+import com.dinvale.modelpool.gateway.telemetry.UsageMeter;
 import com.dinvale.modelpool.transport.EventClock;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Transport;
@@ -210,6 +211,12 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         Gauge.builder("modelpool.gateway.quota.share", quotas, QuotaManager::getOwnShare)
                 .description("The fraction of every quota that belongs to this gateway")
                 .register(registry);
+        Gauge.builder("modelpool.gateway.quota.active", quotas, QuotaManager::getActiveQuotaCount)
+                .description("Quotas of models and tenants that are in use")
+                .register(registry);
+        Gauge.builder("modelpool.gateway.tenant.counts", core.getRouter().getTenantShares(), TenantShares::getLoadCount)
+                .description("Pairs of tenant and model that have had recent requests")
+                .register(registry);
         Gauge.builder("modelpool.gateway.quota.aggregated.models", quotas, QuotaManager::getAggregatedModelCount)
                 .description("Models for which this gateway borrows the shares of others")
                 .register(registry);
@@ -375,15 +382,15 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         @Override
         public void onWelcome(Welcome welcome) {
             coordinator.onLeaderConnected();
-usageReporter.onLeaderConnected();
+            usageReporter.onLeaderConnected();
         }
 
         @Override
         public void onLeaderMessage(ControllerMessage message) {
             core.onLeaderMessage(message);
-if (message.hasUsageAck()) {
-usageReporter.onAck(message.getUsageAck());
-}
+            if (message.hasUsageAck()) {
+                usageReporter.onAck(message.getUsageAck());
+            }
         }
 
         @Override

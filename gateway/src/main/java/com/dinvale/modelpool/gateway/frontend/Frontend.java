@@ -1,11 +1,11 @@
 package com.dinvale.modelpool.gateway.frontend;
 
-import com.dinvale.modelpool.gateway.telemetry.UsageMeter;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.gateway.backend.InferenceBackend;
 import com.dinvale.modelpool.gateway.backend.ReplyCounts;
 import com.dinvale.modelpool.gateway.telemetry.CallRecord;
+import com.dinvale.modelpool.gateway.telemetry.UsageMeter;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;

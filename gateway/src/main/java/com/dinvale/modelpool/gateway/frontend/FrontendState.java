@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.gateway.frontend;
 
-import com.dinvale.modelpool.gateway.telemetry.UsageMeter;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
@@ -12,6 +11,7 @@ import com.dinvale.modelpool.gateway.backend.InferenceBackend;
 import com.dinvale.modelpool.gateway.backend.ReplyCounts;
 import com.dinvale.modelpool.gateway.frontend.TrafficClassifier.TrafficClass;
 import com.dinvale.modelpool.gateway.telemetry.CallRecord;
+import com.dinvale.modelpool.gateway.telemetry.UsageMeter;
 import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Transport;

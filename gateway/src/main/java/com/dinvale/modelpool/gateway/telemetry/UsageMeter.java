@@ -20,7 +20,10 @@ public final class UsageMeter {
 
     /** {@code reason} is null for a result. */
     public void recordReply(Caller caller, String modelName, @Nullable Reason reason) {
-        addCounts(caller, modelName, reason == null ? RESULT : reason.getOutcome() == Outcome.OVERLOAD ? REFUSAL : FAILURE);
+        addCounts(
+                caller,
+                modelName,
+                reason == null ? RESULT : reason.getOutcome() == Outcome.OVERLOAD ? REFUSAL : FAILURE);
     }
 
     public void recordSlotTime(Caller caller, String modelName, long slotNanos) {
