@@ -4,6 +4,9 @@
 #   run.sh zone-loss                                   when a critical reserve is restored after the loss of a zone, in virtual time
 #   run.sh surge SLOWDOWN INVOICE_RATE                 when the loads of month-end are planned on 100 unequal machines
 #   run.sh long-tail STARTS_PER_SECOND                 that scenario with every request; 0 is unlimited process starts
+#   run.sh eviction                                    loads on skewed traces, beside LRU and the optimum
+#   run.sh sessions WORKERS REPLICAS_PER_WORKER GATEWAYS MODELS SESSIONS_PER_SECOND REQUESTS_PER_SESSION
+#                                                      cold starts through faults, and the leader's CPU time
 #   run.sh rounds SCALE SMALL_MODELS PINNED_REPLICAS [UNRESERVED_MODELS]
 #                                                      real time per round; scale 10 is 4,000 workers
 set -euo pipefail
@@ -13,9 +16,12 @@ case "${1:-}:$#" in
   zone-loss:1) class=ZoneLossBenchmark ;;
   surge:3) class=SurgeRun ;;
   long-tail:2) class=LongTailBenchmark ;;
+  eviction:1) class=EvictionBenchmark ;;
+  sessions:7) class=SessionBenchmark ;;
   rounds:[45]) class=PlannerBenchmark ;;
   *)
-    echo "usage: $0 reactions | zone-loss | surge SLOWDOWN INVOICE_RATE | long-tail STARTS_PER_SECOND | rounds SCALE SMALL_MODELS PINNED_REPLICAS [UNRESERVED_MODELS]" >&2
+    echo "usage:" >&2
+    grep '^#   ' benchmarks/placement/run.sh | cut -c 3- >&2
     exit 2
     ;;
 esac

@@ -517,6 +517,7 @@ final class Attempt<P> {
                 model.cost.addSample(Math.min(costNanos, sampleLimitNanos));
                 route.statistics.recordServiceTime(costNanos);
                 route.statistics.recordCallCost(completed.getCallCostNanos());
+                model.queueTime.addSample(completed.getQueueNanos());
                 model.preemptedTime.addSample(completed.getPreemptedNanos());
                 model.responseTime.addSample(nowNanos - sentNanos - creditWaitNanos);
             }

@@ -291,6 +291,7 @@ public final class ModelStatistics {
         }
         return taken.setModel(model.name)
                 .setWaitingCount(model.getWaitingCount())
+                .setDelayedInTransit(model.isDelayedInTransit())
                 .setUnserved(!served.getAsBoolean())
                 .setBatchSize((float) model.getMeanBatchSize())
                 .setServiceNanos(Math.max(model.cost.getMeanNanos(), callCostNanos));

@@ -178,7 +178,7 @@ public final class WorkerConnection<P> {
         session.startLivenessCheck();
     }
 
-    /** Describes the worker for a new leader, unless its table has not arrived. */
+    /** Describes the worker for a new leader, unless its table has not arrived. Replicas without a route are left out. */
     void addLinkedWorker(DemandReport.Builder report) {
         ReplicaTable own = getOwnTable();
         if (own == null) {
@@ -187,7 +187,7 @@ public final class WorkerConnection<P> {
         LinkedWorker.Builder worker =
                 report.addLinkedWorkersBuilder().setWorkerId(workerId).setSlotCount(own.getSlotCount());
         for (ReplicaStatus status : listing.listAllReplicas()) {
-            ModelRoute<P> route = routes.openRoute(status.getModel());
+            ModelRoute<P> route = routes.findRoute(status.getModel());
             if (route != null
                     && status.getState() != ReplicaState.DRAINING
                     && route.model.getRoles().getRole(RolloutRecords.getVersion(status)) == VersionRoles.Role.SERVING) {

@@ -297,6 +297,21 @@ class OnDemandLoadTest {
     }
 
     @Test
+    void requestsThatAreLateInTransitAddNoReplica() {
+        startPool(20, 2, List.of("model"));
+        pool.updateModel("model", model -> model.setDeadlineNanos(200 * MILLISECOND));
+        SimulatedClient client = startClient(List.of("model"), 400);
+        pool.advanceSeconds(10);
+        int loadCount = pool.loadCount;
+
+        pool.gateways.getFirst().transitNanos = 98 * MILLISECOND;
+        pool.advanceSeconds(15);
+
+        assertThat(client.computeSuccessRatio()).isLessThan(0.9);
+        assertThat(pool.loadCount).isEqualTo(loadCount);
+    }
+
+    @Test
     void metadataCallLoadsAModelThatHasNeverHadAReplica() {
         ModelSignature signature = RolloutFixture.createSignature("x", "y");
         pool.signaturesByDigest.put("model.0", signature);

@@ -3,6 +3,8 @@ package com.dinvale.modelpool.core.placement;
 import static com.dinvale.modelpool.core.placement.LedgerPool.INVOICE;
 import static com.dinvale.modelpool.core.placement.LedgerPool.RECEIPT;
 
+import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
@@ -20,7 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * Runs the customers' sessions of {@code ledger-scale} through production routers in virtual time, beside the demand of
- * its other models, and measures the leader's CPU time. Arguments: the workers, each worker's limit on models, the gateways,
+ * its other models, and measures the leader's CPU time. Arguments: the workers, each worker's limit on shared replicas, the gateways,
  * the customers' models, the sessions per second, and the requests of a session. Half of the sessions repeat a recent model.
  */
 final class SessionBenchmark {
@@ -46,6 +48,7 @@ final class SessionBenchmark {
         customerCount = arguments[3];
         sessionRate = arguments[4];
         requestCount = arguments[5];
+        pool.gatewaySchemaVersion = ModelSchema.VERSION;
         pool.excerptNames = Set.of();
         pool.loadNanos = 50_000_000;
         pool.loadNanosPerByte = 2e6 / (1 << 20);
@@ -61,7 +64,8 @@ final class SessionBenchmark {
         for (int index = 0; index < arguments[0]; index++) {
             pool.addWorkers(
                     1,
-                    SimulatedPool.createSpec(8, 512L * arguments[1], arguments[1]).toBuilder()
+                    SimulatedPool.createSpec(8, 512L * arguments[1], 32).toBuilder()
+                            .setMaxSharedReplicas(arguments[1])
                             .setZone("zone-" + index % ZONE_COUNT)
                             .build());
         }
@@ -120,6 +124,8 @@ final class SessionBenchmark {
                                 5,
                                 0,
                                 0)
+                        .setRuntime("synthetic")
+                        .setIsolation(Isolation.ISOLATION_SHARED)
                         .setDeadlineNanos(5_000_000_000L))
                 .toArray(ModelPolicy.Builder[]::new));
     }

@@ -45,6 +45,9 @@ final class SimulatedGateway implements RouterHost<String> {
     /** The gateway gets the policy, as from its peers, but exchanges no message with the leader. */
     boolean leaderUnreachable;
 
+    /** Of each packet to or from a worker. */
+    long transitNanos = LINK_NANOS;
+
     private final SimulatedPool pool;
     private final Map<String, Link> linksByWorker = new HashMap<>();
 
@@ -193,7 +196,7 @@ final class SimulatedGateway implements RouterHost<String> {
 
         private void transmitPacket(Runnable delivery) {
             if (!partitionedWorkers.contains(worker.id)) {
-                pool.scheduler.schedule(LINK_NANOS, delivery);
+                pool.scheduler.schedule(transitNanos, delivery);
             }
         }
 

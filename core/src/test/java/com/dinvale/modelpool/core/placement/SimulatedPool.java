@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.GatewaySpec;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -143,6 +144,9 @@ final class SimulatedPool {
     /** Added to the leader's clock. Set it only together with {@link #replaceLeader}. */
     long leaderOffsetNanos;
 
+    /** What the gateways name in their hello. With 0, the leader takes them for those of release 0.4.0. */
+    int gatewaySchemaVersion;
+
     long term = 1;
 
     SimulatedPool(long seed) {
@@ -216,7 +220,10 @@ final class SimulatedPool {
     }
 
     private void connectGateway(SimulatedGateway gateway) {
-        leader.onSessionOpened(NodeHello.newBuilder().setNodeId(gateway.id).build());
+        leader.onSessionOpened(NodeHello.newBuilder()
+                .setNodeId(gateway.id)
+                .setGateway(GatewaySpec.newBuilder().setPoolSchemaVersion(gatewaySchemaVersion))
+                .build());
     }
 
     void addWorkers(int count, WorkerSpec spec) {

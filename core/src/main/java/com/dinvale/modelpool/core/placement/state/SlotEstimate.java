@@ -110,9 +110,10 @@ public final class SlotEstimate {
         serviceTimes.addSamples(demand.getServiceMicrosList());
         offeredCount += demand.getOfferedCount();
         cpuLimitedUntilNanos = demand.getCpuLimited() ? nowNanos + SECOND / 4 : cpuLimitedUntilNanos;
-        // No replica makes up for a lack of CPU time.
-        shortfallCount +=
-                isCpuLimited(nowNanos) ? 0 : (long) demand.getCapacityRefusalCount() + demand.getFallbackCount();
+        // No replica makes up for a lack of CPU time, or for a slow gateway.
+        shortfallCount += isCpuLimited(nowNanos) || demand.getDelayedInTransit()
+                ? 0
+                : (long) demand.getCapacityRefusalCount() + demand.getFallbackCount();
         if (demand.getServiceNanos() > 0) {
             double seconds = Math.min(1, (double) (nowNanos - serviceSampleNanos) / SECOND);
             long differenceNanos =

@@ -27,6 +27,9 @@ public final class ModelContext {
     /** The time for which a started attempt is preempted. */
     public final DurationEstimator preemptedTime = new DurationEstimator();
 
+    /** The time for which an attempt is queued or preempted on its worker. */
+    public final DurationEstimator queueTime = new DurationEstimator();
+
     /** From a dispatch to its result. */
     public final DurationEstimator responseTime = new DurationEstimator();
 
@@ -151,6 +154,14 @@ public final class ModelContext {
 
     public boolean isStarved(long nowNanos) {
         return starvedUntilNanos - nowNanos > 0;
+    }
+
+    /** Whether attempts hardly wait for a slot, and are in transit for longer than a healthy gateway and network explain. */
+    public boolean isDelayedInTransit() {
+        long serviceNanos = serviceTime.getMeanNanos();
+        long queueNanos = queueTime.getMeanNanos();
+        return 2 * queueNanos < serviceNanos
+                && responseTime.getMeanNanos() - serviceNanos - queueNanos > THRESHOLDS.pollNanos();
     }
 
     /** Returns the mean slot time of a request without its wait for a CPU. */
