@@ -1,4 +1,6 @@
 package com.dinvale.modelpool.api;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
@@ -50,7 +52,16 @@ final class MessageTable<M extends MessageLite> {
             return messages.stream().map(EncodedMessage::readName).toList();
         }
 
-        /** Writes the messages as the repeated field {@code fieldNumber}, without parsing them. */
+        /** As {@link #writeField}. */
+ByteString encodeField(int fieldNumber) {
+byte[] bytes = new byte[messages.stream().mapToInt(message -> CodedOutputStream.computeByteArraySize(fieldNumber, message.bytes)).sum()];
+try { writeField(fieldNumber, CodedOutputStream.newInstance(bytes)); } catch (IOException e) {
+throw new AssertionError("the array has the field's serialized size", e);
+}
+return UnsafeByteOperations.unsafeWrap(bytes);
+}
+
+/** Writes the messages as the repeated field {@code fieldNumber}, without parsing them. */
         void writeField(int fieldNumber, CodedOutputStream output) throws IOException {
             for (EncodedMessage message : messages) {
                 output.writeByteArray(fieldNumber, message.bytes);
@@ -58,7 +69,10 @@ final class MessageTable<M extends MessageLite> {
         }
     }
 
-    private final Schema<M> schema;
+    /** A table has far fewer messages than fit so many bits. */
+private static final int INDEX_BITS = 24;
+
+private final Schema<M> schema;
     private final MessageTrie byName;
     private final MessageTrie byTerm;
     private final long nextOrdinal;
@@ -240,7 +254,12 @@ final class MessageTable<M extends MessageLite> {
     }
 
     private View<M> sortMessages(List<EncodedMessage> messages) {
-        messages.sort(Comparator.comparingLong(message -> message.ordinal));
-        return new View<>(schema.parser(), messages);
+        // A comparator would miss the cache twice for each comparison.
+long[] order = new long[messages.size()];
+Arrays.setAll(order, index -> messages.get(index).ordinal << INDEX_BITS | index);
+Arrays.sort(order);
+EncodedMessage[] sorted = new EncodedMessage[order.length];
+Arrays.setAll(sorted, index -> messages.get((int) order[index] & ((1 << INDEX_BITS) - 1)));
+return new View<>(schema.parser(), Arrays.asList(sorted));
     }
 }

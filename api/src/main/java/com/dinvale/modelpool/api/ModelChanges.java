@@ -1,4 +1,6 @@
 package com.dinvale.modelpool.api;
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import java.util.List;
@@ -6,11 +8,14 @@ import java.util.stream.Stream;
 
 /** The difference between the models of two policies. No name is in both lists, which parse a model whenever it is read. */
 public final class ModelChanges {
-    private final MessageTable.View<ModelPolicy> changed;
+    private final MessageTable<ModelPolicy> earlier;
+private final MessageTable.View<ModelPolicy> changed;
     private final MessageTable.View<ModelPolicy> removed;
+private volatile @Nullable List<String> names;
 
     ModelChanges(MessageTable<ModelPolicy> earlier, MessageTable<ModelPolicy> later) {
-        changed = later.listChanged(earlier);
+        this.earlier = earlier;
+changed = later.listChanged(earlier);
         removed = later.listRemoved(earlier);
     }
 
@@ -30,9 +35,14 @@ public final class ModelChanges {
 
     /** Returns the names in both lists, without parsing a model. */
     public List<String> listNames() {
-        return Stream.concat(changed.listNames().stream(), removed.listNames().stream())
-                .toList();
-    }
+        List<String> known = names;
+if (known == null) { known = Stream.concat(changed.listNames().stream(), removed.listNames().stream()).toList(); names = known; }
+return known;
+}
+
+boolean hasBase(MessageTable<ModelPolicy> base) { return earlier.equals(base); }
+
+ByteString encodeChanged(int fieldNumber) { return changed.encodeField(fieldNumber); }
 
     public List<String> listRemovedNames() {
         return removed.listNames();

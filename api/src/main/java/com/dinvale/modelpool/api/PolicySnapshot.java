@@ -1,4 +1,6 @@
 package com.dinvale.modelpool.api;
+import java.util.OptionalLong;
+import java.lang.ref.WeakReference;
 
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ClientKey;
@@ -33,7 +35,10 @@ public final class PolicySnapshot {
     /** Release 0.4.0 allows this many models, and cannot apply the log entries of a much larger pool. */
     public static final int MAX_COMPATIBLE_MODELS = 20_000;
 
-    /** The terms of the models' index, beside the digests. */
+    /** So many take about a millisecond. */
+private static final int MAX_SMALL_UPDATE_MODELS = 256;
+
+/** The terms of the models' index, beside the digests. */
     private static final String RESERVED = "reserved";
 
     private static final String SUPERVISED = "supervised";
@@ -48,11 +53,15 @@ public final class PolicySnapshot {
                     ClientKey.parser(), ClientKey::getName, key -> List.of(key.getKeySha256()))),
             RevokedIds.NONE);
 
-    private final Policy settings;
+    /** {@code head} lacks its models, which {@code models} has as a serialized {@link Policy}. */
+public record SplitUpdate(PolicyUpdate head, ByteString models) {}
+
+private final Policy settings;
     private final int gatewayCount;
     private final MessageTable<ModelPolicy> models;
     private final MessageTable<ClientKey> keys;
     private final RevokedIds revokedIds;
+private volatile @Nullable WeakReference<ModelChanges> lastChanges;
 
     /** Indexes every model. Derive a snapshot from a related one instead where there is one. */
     public PolicySnapshot(Policy policy) {
@@ -157,20 +166,22 @@ public final class PolicySnapshot {
 
     /** Reads a serialized {@link Policy}, with one parsed model in memory at a time. */
     public static PolicySnapshot readPolicy(CodedInputStream input) throws IOException {
-        PolicySnapshot tables = NONE;
         UnknownFieldSet.Builder otherFields = UnknownFieldSet.newBuilder();
+        PolicySnapshot tables = NONE.readModels(input, otherFields);
+        PolicySnapshot rest = new PolicySnapshot(Policy.parseFrom(otherFields.build().toByteString()));
+        return new PolicySnapshot(rest.settings, rest.gatewayCount, tables.models, rest.keys, rest.revokedIds);
+    }
+
+    private PolicySnapshot readModels(CodedInputStream input, UnknownFieldSet.Builder otherFields) throws IOException {
+        MessageTable<ModelPolicy> next = models;
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-            switch (WireFormat.getTagFieldNumber(tag)) {
-                case Policy.MODELS_FIELD_NUMBER ->
-                    tables = tables.changeModels(List.of(ModelPolicy.parseFrom(input.readByteArray())), List.of());
-                case Policy.CLIENT_KEYS_FIELD_NUMBER ->
-                    tables = tables.changeKeys(List.of(ClientKey.parseFrom(input.readByteArray())), List.of());
-                default -> otherFields.mergeFieldFrom(tag, input);
+            if (WireFormat.getTagFieldNumber(tag) == Policy.MODELS_FIELD_NUMBER) {
+                next = next.changeMessages(List.of(ModelPolicy.parseFrom(input.readByteArray())), List.of());
+            } else {
+                otherFields.mergeFieldFrom(tag, input);
             }
         }
-        PolicySnapshot rest =
-                new PolicySnapshot(Policy.parseFrom(otherFields.build().toByteString()));
-        return new PolicySnapshot(rest.settings, rest.gatewayCount, tables.models, tables.keys, rest.revokedIds);
+        return new PolicySnapshot(settings, gatewayCount, next, keys, revokedIds);
     }
 
     /** Returns the serialized size without the revoked ids, which have a limit of their own. */
@@ -280,17 +291,27 @@ public final class PolicySnapshot {
         return keys.listPage(filter, limit);
     }
 
-    /** Returns {@code Policy.revoked_digest_ids}. */
+    /** Returns one of {@code ids} that is in {@code Policy.revoked_digest_ids}. */
+public OptionalLong findRevokedId(Set<Long> ids) { return revokedIds.findAny(ids); }
+
+/** Returns {@code Policy.revoked_digest_ids}. */
     public LongStream streamRevokedIds() {
         return revokedIds.streamIds(0);
     }
 
     /**
      * Returns how the models of this snapshot differ from those of {@code base}. If one snapshot was derived from the
-     * other, in any number of steps, the cost follows the number of changed models.
-     */
+     * other, in any number of steps, the cost follows the number of changed models. While a caller holds the result, a
+ * repeated call costs nothing.
+ */
     public ModelChanges compareModels(PolicySnapshot base) {
-        return new ModelChanges(base.models, models);
+        WeakReference<ModelChanges> reference = lastChanges;
+ModelChanges changes = reference == null ? null : reference.get();
+if (changes == null || !changes.hasBase(base.models)) {
+changes = new ModelChanges(base.models, models);
+lastChanges = new WeakReference<>(changes);
+}
+return changes;
     }
 
     /** Returns at least the names of {@link #compareModels}, or null if that would cost more than {@code limit} of them. */
@@ -326,9 +347,31 @@ public final class PolicySnapshot {
 
     /** Creates the update that turns {@code base} into this snapshot; from {@link #NONE}, a whole snapshot. */
     public PolicyUpdate createUpdate(PolicySnapshot base) {
-        ModelChanges changes = compareModels(base);
-        Policy.Builder policy = settings.toBuilder()
-                .addAllModels(changes.changed())
+ModelChanges changes = compareModels(base);
+PolicyUpdate.Builder update = createUpdateHead(base, changes);
+update.getPolicyBuilder().addAllModels(changes.changed());
+return update.build();
+}
+
+/** Whether the update from {@code base} has more models than an event loop should encode or apply. */
+public boolean hasLargeUpdate(PolicySnapshot base) {
+return findChangedNames(base, MAX_SMALL_UPDATE_MODELS) == null;
+}
+
+/** As {@link #createUpdate}, without parsing a model. */
+public SplitUpdate createSplitUpdate(PolicySnapshot base) {
+ModelChanges changes = compareModels(base);
+return new SplitUpdate(createUpdateHead(base, changes).build(), changes.encodeChanged(Policy.MODELS_FIELD_NUMBER));
+}
+
+/** As {@link #applyUpdate}, for the two parts of a {@link SplitUpdate}. */
+public PolicySnapshot applySplitUpdate(PolicyUpdate head, CodedInputStream encodedModels) throws IOException {
+PolicySnapshot next = applyUpdate(head);
+return next.getRevision() == getRevision() ? this : next.readModels(encodedModels, UnknownFieldSet.newBuilder());
+}
+
+private PolicyUpdate.Builder createUpdateHead(PolicySnapshot base, ModelChanges changes) {
+Policy.Builder policy = settings.toBuilder()
                 .addAllRevokedDigestIds(revokedIds.listAddedIds(base.revokedIds));
         PolicyUpdate.Builder update = PolicyUpdate.newBuilder()
                 .setBaseRevision(base.getRevision())
@@ -344,7 +387,7 @@ public final class PolicySnapshot {
             policy.clearTenants();
             update.setRetainsTenants(true);
         }
-        return update.setPolicy(policy).build();
+        return update.setPolicy(policy);
     }
 
     /**

@@ -1,4 +1,5 @@
 package com.dinvale.modelpool.api;
+import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,7 +56,9 @@ class PolicySnapshotTest {
 
         PolicyUpdate update = new PolicySnapshot(next).createUpdate(new PolicySnapshot(base));
 
-        assertThat(update.getPolicy().getRevokedDigestIdsCount()).isLessThanOrEqualTo(addedIds.size());
+        assertThat(new PolicySnapshot(base).applyUpdate(update).findRevokedId(Set.of(-1L, -9L)).isPresent()).isEqualTo(addedIds.contains(-1L));
+assertThat(new PolicySnapshot(base).applyUpdate(update).findRevokedId(Set.of(0L)).isPresent()).isEqualTo(next.getRevokedDigestIdsList().contains(0L));
+assertThat(update.getPolicy().getRevokedDigestIdsCount()).isLessThanOrEqualTo(addedIds.size());
 
         assertThat(new PolicySnapshot(base).applyUpdate(update).toPolicy()).isEqualTo(next);
     }
@@ -153,7 +156,20 @@ class PolicySnapshotTest {
     }
 
     @Test
-    void streamedPolicyIsAnOrdinaryMessage() throws IOException {
+void splitUpdateGivesTheSameSnapshotAsAWholeOne() throws IOException {
+PolicySnapshot base = createSnapshot("a", 1, Map.of(1, 1, 2, 1));
+PolicySnapshot next = base.changeModels(IntStream.range(0, 300).mapToObj(index -> createModel(index, index)).toList(), List.of("model-1")).replaceSettings(base.getSettings().toBuilder().setRevision(2));
+
+for (PolicySnapshot receiver : List.of(base, PolicySnapshot.NONE)) {
+PolicySnapshot.SplitUpdate update = next.createSplitUpdate(receiver);
+assertThat(next.hasLargeUpdate(receiver)).isTrue();
+assertThat(receiver.applySplitUpdate(update.head(), update.models().newCodedInput()).toPolicy()).isEqualTo(next.toPolicy());
+assertThat(next.applySplitUpdate(update.head(), update.models().newCodedInput())).isSameAs(next);
+}
+assertThat(next.applyUpdate(next.createEmptyUpdate()).hasLargeUpdate(next)).isFalse();
+}
+
+@Test void streamedPolicyIsAnOrdinaryMessage() throws IOException {
         Policy policy = Policy.newBuilder()
                 .setClusterId("a")
                 .setRevision(3)

@@ -1,4 +1,5 @@
 package com.dinvale.modelpool.controller;
+import com.dinvale.modelpool.controller.admin.WriteMode;
 
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
@@ -141,7 +142,7 @@ public final class ControllerNode implements RunningNode {
         HttpServer.listen(
                 new Transport(httpLoop, node.security()),
                 node.getListenAddress(node.httpPort()),
-                Link.MAX_MESSAGE_BYTES - (1 << 20),
+                Link.MAX_STATE_BYTES - (1 << 20),
                 adminServer);
         loop.execute(() -> {
             loop.scheduleRepeating(RAFT.leadershipCheckPeriod().toNanos(), this::checkLeadership);
@@ -230,7 +231,7 @@ public final class ControllerNode implements RunningNode {
         CredentialRoutes credentialRoutes = new CredentialRoutes(next, storeRoutes, memberPoller, loop, adminExecutor);
         credentialRoutes.registerRoutes(next.getRoutes());
         credentialRoutes.publishTokenIds();
-        next.commitChange(Author.SYSTEM, Commands::createRevocationListing);
+        next.commitChange(Author.SYSTEM, WriteMode.BACKGROUND, Commands::createRevocationListing);
         storeRoutes.registerRoutes(next.getRoutes());
         memberRoutes.registerLeaderRoutes(next.getRoutes(), next, member.getGroup());
         return next;

@@ -1,4 +1,6 @@
 package com.dinvale.modelpool.controller;
+import io.netty.buffer.Unpooled;
+import com.dinvale.modelpool.api.PolicySnapshot;
 
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
@@ -156,7 +158,12 @@ final class NodeLink {
         }
     }
 
-    /** Closes the link after the messages that were sent. None is delivered afterwards; the connection ends later. */
+    /** Any thread may call this. */
+void sendSplitUpdate(PolicySnapshot.SplitUpdate update) {
+thread.getIoLoop().execute(() -> link.send(ControllerMessage.newBuilder().setPolicyUpdate(update.head()).build(), Unpooled.wrappedBuffer(update.models().asReadOnlyByteBuffer())));
+}
+
+/** Closes the link after the messages that were sent. None is delivered afterwards; the connection ends later. */
     void close() {
         if (!closed) {
             closed = true;

@@ -62,6 +62,7 @@ class NodeSessionsTest {
     private int httpPort;
     private int linkPort;
     private int dialCount;
+private int modelCount = MODEL_COUNT;
     private boolean standbyFirst;
     private boolean supportedRelease = true;
     private String workerAddress = HOST + ":1";
@@ -152,7 +153,19 @@ class NodeSessionsTest {
     }
 
     @Test
-    void differenceThatDoesNotFitIsSentAgain() throws Exception {
+void changeOfManyModelsTravelsAsAPayloadThatNoLaterOneOvertakes() throws Exception {
+Node node = new Node("node", 1, "", 0);
+modelCount = 2000;
+applyPool(1);
+long lastRevision = applyPool(2);
+
+waitUntil(() -> node.revision == lastRevision);
+
+assertThat(node.payloadCount).isPositive();
+assertThat(node.ignoredCount).isZero();
+}
+
+@Test void differenceThatDoesNotFitIsSentAgain() throws Exception {
         long firstRevision = applyPool(1);
         relayedRevision = applyPool(2);
         long lastRevision = applyPool(3);
@@ -216,7 +229,7 @@ class NodeSessionsTest {
 
     /** Gives the first model {@code rate}, and returns the revision. */
     private long applyPool(int rate) throws Exception {
-        String models = IntStream.range(0, MODEL_COUNT)
+        String models = IntStream.range(0, modelCount)
                 .mapToObj(index ->
                         "{\"name\":\"model-%d\",\"approved_digests\":[\"sha256:%064x\"],\"quota\":{\"rate\":%d}}"
                                 .formatted(index, index, index == 0 ? rate : 1))
@@ -256,6 +269,8 @@ class NodeSessionsTest {
         private volatile int snapshotCount;
         private volatile int lastModelCount;
         private volatile int heartbeatCount;
+private volatile int payloadCount;
+private volatile int ignoredCount;
 
         private boolean opened;
         private volatile boolean closed;
@@ -271,7 +286,7 @@ class NodeSessionsTest {
                             ? builder.setWorker(WorkerSpec.newBuilder()
                                     .setLinkAddress(workerAddress)
                                     .setDistinguishesVersions(supportedRelease))
-                            : builder.setGateway(GatewaySpec.newBuilder()
+                            : builder.setGateway(GatewaySpec.newBuilder().setReadsSplitUpdates(true)
                                     .setPoolSchemaVersion(supportedRelease ? ModelSchema.MIN_VERSION : 0)))
                     .build();
             dialController();
@@ -315,8 +330,8 @@ class NodeSessionsTest {
             if (message.hasPolicyUpdate() && (update.getBaseRevision() == 0 || update.getBaseRevision() == revision)) {
                 snapshotCount += update.getBaseRevision() == 0 ? 1 : 0;
                 lastModelCount = update.getPolicy().getModelsCount();
-                revision = update.getPolicy().getRevision();
-            } else if (message.hasPolicyExcerpt()) {
+                payloadCount += payload.isReadable() ? 1 : 0;
+revision = update.getPolicy().getRevision(); } else if (message.hasPolicyUpdate()) { ignoredCount++; } else if (message.hasPolicyExcerpt()) {
                 lastModelCount = message.getPolicyExcerpt().getPolicy().getModelsCount();
                 revision = message.getPolicyExcerpt().getPolicy().getRevision();
             } else if (message.hasRedirect()) {

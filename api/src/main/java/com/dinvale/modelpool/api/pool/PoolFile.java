@@ -42,7 +42,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param models after parsing, they lack what only the store knows: artifact sizes, manifest hashes and derived memory
  */
 public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<TenantPolicy> tenants) {
-    public static final int MAX_BYTES = 64 << 20;
+    public static final int MAX_BYTES = 128 << 20;
     public static final int MAX_MODELS = 200_000;
 
     private static final Pattern OTHER_SPACE = Pattern.compile("[\\t\\u00a0\\u2000-\\u200a\\u202f\\u3000]");

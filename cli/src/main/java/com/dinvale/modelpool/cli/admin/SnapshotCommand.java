@@ -44,7 +44,7 @@ public final class SnapshotCommand {
             description =
                     "Apply the models of a backup as an ordinary change; or with --force, restart controllers that have no quorum.")
     static final class Restore extends ChangeCommand {
-        private static final long MAX_BACKUP_BYTES = 48 << 20;
+        private static final long MAX_BACKUP_BYTES = 150 << 20;
 
         @Parameters(
                 arity = "0..1",

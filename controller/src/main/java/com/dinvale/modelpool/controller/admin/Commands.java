@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates log entries. */
 public final class Commands {
-    /** A whole policy must fit one link message, with room for what revocations and the leader's own changes add. */
-    static final int MAX_POLICY_BYTES = 64 << 20;
+    /** A backup, which is base64, must fit one link message, with room for what revocations and the leader's own changes add. */
+    static final int MAX_POLICY_BYTES = 96 << 20;
 
     private static final int MAX_HISTORY_LINES = 20;
     private static final int MAX_LINE_LENGTH = 300;

@@ -360,7 +360,7 @@ public final class PoolRoutes {
     private CompletableFuture<UnconfirmedChanges.Change> checkAndCommit(
             Submission submission, PoolChange requested, ReplicatedState state) {
         TokenScopes.checkNames(submission.request().author(), requested);
-        requested.checkPreconditions(state.policy(), state.message().getRevocationsList());
+        requested.checkPreconditions(state);
         RuntimeDetection detection = RuntimeDetection.detectRuntimes(
                 requested.models(), state.policy(), submission.entry() == null, store::inspectArtifacts);
         PoolChange change = requested.withModels(detection.models());
@@ -397,7 +397,7 @@ public final class PoolRoutes {
         List<String> changes = new ArrayList<>();
         return writer.commitChange(request.author(), selectMode(change), state -> {
                     PolicySnapshot current = state.policy();
-                    change.checkPreconditions(current, state.message().getRevocationsList());
+                    change.checkPreconditions(state);
                     PolicySnapshot next =
                             change.applyModels(current, lookup.collectArtifacts(change, current, clock.getAsLong()));
 

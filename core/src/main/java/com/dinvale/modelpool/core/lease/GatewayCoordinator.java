@@ -389,7 +389,9 @@ public final class GatewayCoordinator {
         PeerMessage.Builder reply = PeerMessage.newBuilder();
         if (request.getRequestsPolicy()
                 && request.getAppliedRevision() < getPolicy().getRevision()) {
-            reply.setPolicyUpdate(policy.createUpdate(request.getAppliedRevision()));
+            // A large update would stall both gateways. One that has a leader gets it from there.
+PolicyUpdate update = policy.createUpdate(request.getAppliedRevision(), !request.getHasLeader());
+if (update != null) { reply.setPolicyUpdate(update); }
         }
         if (request.getRequestsDirectory()) {
             reply.setDirectory(workers.createSnapshot());
@@ -398,7 +400,11 @@ public final class GatewayCoordinator {
     }
 
     private boolean applyPolicy(PolicyUpdate update) {
-        if (!policy.applyUpdate(update)) {
+return applyPolicy(getPolicy().applyUpdate(update), update.getSerializedSize());
+}
+
+/** Applies a leader's update of {@code updateBytes}, which another thread has turned into {@code next}, unless it is outdated. */
+public boolean applyPolicy(PolicySnapshot next, long updateBytes) { if (!policy.applyPolicy(next, updateBytes)) {
             return false;
         }
         onPolicyApplied();

@@ -1,4 +1,5 @@
 package com.dinvale.modelpool.core.lease;
+import org.jspecify.annotations.Nullable;
 
 import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
@@ -54,22 +55,23 @@ final class GatewayPolicy {
         return resumable;
     }
 
-    PolicyUpdate createUpdate(long baseRevision) {
-        return applied.createUpdate(recentPolicies.findPolicy(baseRevision));
-    }
+    /** Returns null for a large update, unless {@code allowsLarge}. */
+@Nullable PolicyUpdate createUpdate(long baseRevision, boolean allowsLarge) {
+PolicySnapshot base = recentPolicies.findPolicy(baseRevision);
+return !allowsLarge && applied.hasLargeUpdate(base) ? null : applied.createUpdate(base);
+}
 
-    /** Applies and stores {@code update}, and returns true, if it continues the history of {@link #getNewest}. */
-    boolean applyUpdate(PolicyUpdate update) {
-        PolicySnapshot next = applied.applyUpdate(update);
+    /** Applies and stores {@code next}, and returns true, if it continues the history of {@link #getNewest}. */
+boolean applyPolicy(PolicySnapshot next, long updateBytes) {
         Policy known = newest.getSettings();
         boolean sameCluster = next.getSettings().getClusterId().equals(known.getClusterId());
-        if (next.getRevision() == applied.getRevision()
+        if (next.getRevision() <= applied.getRevision() || (!sameCluster && applied.getRevision() != 0)
                 || (sameCluster
                         && !PolicyLineage.includesVersion(next.getSettings(), PolicyLineage.getVersion(known)))) {
             return false;
         }
         resumable &= sameCluster;
-        adoptPolicy(next, update.getSerializedSize());
+        adoptPolicy(next, updateBytes);
         return true;
     }
 

@@ -37,16 +37,9 @@ public final class RecentRevocations {
                 }
             }
         }
-        long[] ids =
-                pathsById.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
-        if (ids.length > 0) {
-            current.streamRevokedIds()
-                    .filter(id -> Arrays.binarySearch(ids, id) >= 0)
-                    .forEach(id -> {
-                        throw new ChangeRefusedException(pathsById.get(id)
-                                + ", which was revoked before a forced restore; approving it again needs reapprove");
-                    });
-        }
+        current.findRevokedId(pathsById.keySet()).ifPresent(id -> {
+throw new ChangeRefusedException(pathsById.get(id) + ", which was revoked before a forced restore; approving it again needs reapprove");
+});
     }
 
     /** Returns the approvals of {@code current} that {@code next} lacks, as revocations at the revision of {@code next}. */

@@ -1,4 +1,5 @@
 package com.dinvale.modelpool.core.policy;
+import java.util.concurrent.ConcurrentHashMap;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.PolicyLineage;
@@ -42,9 +43,10 @@ import org.jspecify.annotations.Nullable;
  * The controllers' state and its deterministic transitions. Immutable.
  *
  * @param message its policy has only the settings; {@link #toMessage} returns the whole state
+  * @param revokedDigests at least those of the revocations. Later states share the set and add to it
  * @param migratedPolicy {@code policy} with the rollout records that release 0.4.0 has left beside it; usually the same
  */
-public record ReplicatedState(ControllerState message, PolicySnapshot policy, PolicySnapshot migratedPolicy) {
+public record ReplicatedState(ControllerState message, PolicySnapshot policy, PolicySnapshot migratedPolicy, Set<String> revokedDigests) {
     /** Of states and commands. */
     public static final int FORMAT_VERSION = 1;
     /** The epoch is above this bit in terms and revisions. */
@@ -56,24 +58,37 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
 
     public static final int MAX_REVOCATIONS = RevokedIds.MAX_REVOCATIONS;
 
-    private static final int MAX_UNACKNOWLEDGED_CHANGES = 256;
+    /** Each of these shifts the full list once. */
+private static final int MAX_APPENDED_REVOCATIONS = 64;
+
+private static final int MAX_UNACKNOWLEDGED_CHANGES = 256;
 
     public static ReplicatedState parseState(ControllerState message) {
         checkFormat(message.getFormatVersion());
         PolicySnapshot policy = new PolicySnapshot(message.getPolicy());
         return createState(
-                message.toBuilder(), policy, UnmigratedRecords.selectRecords(message.getRolloutsList(), policy));
-    }
+                message.toBuilder(), policy, UnmigratedRecords.selectRecords(message.getRolloutsList(), policy), indexDigests(message.getRevocationsList())); }
+
+private static Set<String> indexDigests(List<Revocation> revocations) {
+Set<String> digests = ConcurrentHashMap.newKeySet();
+revocations.forEach(revocation -> digests.add(revocation.getDigest()));
+return digests;
+}
+
+/** Returns the revocations, or none if that is certain to be as good for a check of {@code models}, which it usually is. */
+public List<Revocation> selectRevocations(List<ModelPolicy> models) {
+return models.stream().anyMatch(model -> EnvironmentApprovals.listAllDigests(model).stream().anyMatch(digest -> revokedDigests.contains(digest) && !EnvironmentApprovals.isApproved(policy, model.getName(), digest))) ? message.getRevocationsList() : List.of();
+}
 
     private static ReplicatedState createState(
-            ControllerState.Builder message, PolicySnapshot policy, List<RolloutRecord> unmigrated) {
+            ControllerState.Builder message, PolicySnapshot policy, List<RolloutRecord> unmigrated, Set<String> revokedDigests) {
         return new ReplicatedState(
                 message.setPolicy(policy.getSettings())
                         .clearRollouts()
                         .addAllRollouts(unmigrated)
                         .build(),
                 policy,
-                UnmigratedRecords.migratePolicy(unmigrated, policy));
+                UnmigratedRecords.migratePolicy(unmigrated, policy), revokedDigests);
     }
 
     /** Returns the state in the snapshot file of the log entry {@code index}. */
@@ -170,7 +185,7 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
             return null;
         }
         if (next.addCommandParts(part.getData()).getCommandPartsCount() < part.getCount()) {
-            return new ReplicatedState(next.build(), policy, migratedPolicy);
+            return new ReplicatedState(next.build(), policy, migratedPolicy, revokedDigests);
         }
         return applyEntry(StateCommand.parseFrom(ByteString.copyFrom(next.getCommandPartsList())), entryTerm);
     }
@@ -198,7 +213,7 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
         return createState(
                 next,
                 nextPolicy,
-                UnmigratedRecords.applyCommand(message.getRolloutsList(), command, migratedPolicy, nextPolicy));
+                UnmigratedRecords.applyCommand(message.getRolloutsList(), command, migratedPolicy, nextPolicy), revokedDigests.size() > 2 * MAX_REVOCATIONS ? indexDigests(next.getRevocationsList()) : revokedDigests);
     }
 
     /** Gives the models that {@code command} changes their rollout records. It must precede every commit. */
@@ -287,7 +302,8 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
                 List.copyOf(nextPolicy.compareModels(policy).changed());
         List<Revocation> added = RecentRevocations.listRevocations(policy, nextPolicy);
         next.setPolicy(nextPolicy.getSettings());
-        if (!added.isEmpty() || changedModels.stream().anyMatch(this::approvesDigest)) {
+        added.forEach(revocation -> revokedDigests.add(revocation.getDigest()));
+if (added.size() > MAX_APPENDED_REVOCATIONS || !selectRevocations(changedModels).isEmpty()) {
             Set<String> changedNames =
                     changedModels.stream().map(ModelPolicy::getName).collect(Collectors.toSet());
             List<Revocation> revocations = Stream.concat(
@@ -297,8 +313,11 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
                                                     nextPolicy, revocation.getModel(), revocation.getDigest())),
                             added.stream())
                     .toList();
-            next.clearRevocations().addAllRevocations(selectNewest(revocations, MAX_REVOCATIONS));
-        }
+            next.clearRevocations().addAllRevocations(selectNewest(revocations, MAX_REVOCATIONS)); } else {
+// The usual change reads none of the revocations.
+added.forEach(next::addRevocations);
+while (next.getRevocationsCount() > MAX_REVOCATIONS) { next.removeRevocations(0); }
+}
         // An addition is fenced too, because a stale gateway would answer 401, 404 or 413, on which no client fails
         // over.
         if (!added.isEmpty()
@@ -320,10 +339,7 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
                 || !current.getApprovedList().containsAll(next.getApprovedList());
     }
 
-    private boolean approvesDigest(ModelPolicy next) {
-        return EnvironmentApprovals.listAllDigests(next).stream()
-                .anyMatch(digest -> !EnvironmentApprovals.isApproved(policy, next.getName(), digest));
-    }
+    
 
     private void recordWorkers(WorkerDirectory changes, ControllerState.Builder next) {
         Map<String, WorkerAddress> workers = new LinkedHashMap<>();

@@ -1,4 +1,11 @@
 package com.dinvale.modelpool.gateway.coordination;
+import com.google.protobuf.CodedInputStream;
+import java.lang.ref.Reference;
+import java.io.IOException;
+import java.io.InputStream;
+import io.netty.buffer.ByteBufInputStream;
+import com.dinvale.modelpool.transport.link.Link;
+import com.dinvale.modelpool.api.ModelChanges;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Caller;
@@ -94,7 +101,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                 .setNodeId(settings.id())
                 .setIncarnation(new SecureRandom().nextLong(1, Long.MAX_VALUE))
                 .setGateway(GatewaySpec.newBuilder()
-                        .setPoolSchemaVersion(ModelSchema.VERSION)
+                        .setPoolSchemaVersion(ModelSchema.VERSION).setReadsSplitUpdates(true)
                         .setLinkAddress(linkAddress)
                         .setStorageId(store.getStorageId())
                         .setSocketId(SocketIds.computeSocketId(settings.getListenAddress(mesh.getPort())))
@@ -339,6 +346,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
 
     private final class LeaderListener implements LeaderLink.Listener {
         private EpochPromise promise = store.getInitialPromise();
+private long sessionCount;
 
         @Override
         public NodeHello createHello() {
@@ -393,9 +401,31 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
             }
         }
 
-        @Override
-        public void onLeaderLost() {
-            coordinator.onLeaderLost();
+        /** Parses and compares the models on another thread, so that requests do not wait for that. */
+@Override public void onLeaderPayload(ControllerMessage message, ByteBuf payload) {
+PolicySnapshot base = getPolicy();
+long session = sessionCount;
+int updateBytes = payload.readableBytes();
+ByteBuf models = Link.retainPayload(payload);
+Thread.ofPlatform().name("policy-update").daemon().start(() -> {
+try (InputStream input = new ByteBufInputStream(models, true)) {
+PolicySnapshot next = base.applySplitUpdate(message.getPolicyUpdate(), CodedInputStream.newInstance(input));
+ModelChanges changes = next.compareModels(base);
+int changedCount = changes.listNames().size();
+loop.execute(() -> {
+if (session == sessionCount && coordinator.applyPolicy(next, updateBytes)) {
+LOG.info("applied revision {}, which changes {} models", next.getRevision(), changedCount);
+}
+Reference.reachabilityFence(changes);
+});
+} catch (IOException e) {
+LOG.error("the leader's update of {} bytes is malformed", updateBytes, e);
+}
+});
+}
+
+@Override public void onLeaderLost() { sessionCount++;
+coordinator.onLeaderLost();
         }
 
         @Override

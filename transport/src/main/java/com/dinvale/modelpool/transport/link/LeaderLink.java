@@ -96,7 +96,12 @@ public final class LeaderLink implements AutoCloseable {
         /** Receives every message with a body, other than a welcome, a redirect or a request for a policy or promise. */
         void onLeaderMessage(ControllerMessage message);
 
-        default void onLeaderLost() {}
+        /** As {@link #onLeaderMessage}, for a message with a payload, which is valid only during the call. */
+default void onLeaderPayload(ControllerMessage message, ByteBuf payload) {
+onLeaderMessage(message);
+}
+
+default void onLeaderLost() {}
 
         /** A leader has lost changes, and this node's policy lacks them too. */
         default void onPolicyOutdated() {}
@@ -321,7 +326,7 @@ public final class LeaderLink implements AutoCloseable {
                 case REDIRECT -> followRedirect(message.getRedirect());
                 case POLICY_REQUEST -> sendPolicy();
                 case BODY_NOT_SET -> {}
-                default -> listener.onLeaderMessage(message);
+                default -> { if (payload.isReadable()) { listener.onLeaderPayload(message, payload); } else { listener.onLeaderMessage(message); } }
             }
         }
 

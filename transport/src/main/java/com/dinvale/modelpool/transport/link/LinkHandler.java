@@ -55,7 +55,7 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
     private @Nullable Future<?> preambleTimeout;
     private boolean preambleReceived;
     private @Nullable Link<S> link;
-    private final FrameDecoder frames = new FrameDecoder(ByteBufAllocator.DEFAULT);
+    private final FrameDecoder frames;
     private @Nullable String failure;
     private boolean closedReported;
 
@@ -68,6 +68,7 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
         this.transport = transport;
         this.protocolCode = protocolCode;
         this.parser = parser;
+frames = new FrameDecoder(ByteBufAllocator.DEFAULT, protocolCode == LinkProtocol.DISPATCH_CODE ? Link.MAX_MESSAGE_BYTES : Link.MAX_STATE_BYTES);
         this.peerRoles = peerRoles;
         this.listener = listener;
         linkLoop = transport.getLoop();

@@ -26,7 +26,9 @@ import javax.net.ssl.SSLException;
  */
 public record LinkProtocol<C extends MessageLite, S extends MessageLite>(
         int code, Parser<C> clientParser, Parser<S> serverParser, Set<NodeRole> clientRoles, NodeRole serverRole) {
-    private static final int MAX_LINKS = 16_384;
+    static final int DISPATCH_CODE = 2;
+
+private static final int MAX_LINKS = 16_384;
 
     public static LinkProtocol<NodeMessage, ControllerMessage> createControl() {
         return new LinkProtocol<>(
@@ -39,7 +41,7 @@ public record LinkProtocol<C extends MessageLite, S extends MessageLite>(
 
     public static LinkProtocol<GatewayMessage, WorkerMessage> createDispatch() {
         return new LinkProtocol<>(
-                2, GatewayMessage.parser(), WorkerMessage.parser(), Set.of(NodeRole.GATEWAY), NodeRole.WORKER);
+                DISPATCH_CODE, GatewayMessage.parser(), WorkerMessage.parser(), Set.of(NodeRole.GATEWAY), NodeRole.WORKER);
     }
 
     /** Accepts links on {@code address}, each with a new listener. */
