@@ -54,7 +54,7 @@ gateway:
   replicas: 4
   # Holds the policy, by which a gateway notices that the controllers have lost changes.
   storage: {size: 1Gi, className: ""}
-  resources: {requests: {cpu: "2", memory: 1280Mi}, limits: {cpu: "2", memory: 1280Mi}}
+  resources: {requests: {cpu: "2", memory: 1408Mi}, limits: {cpu: "2", memory: 1408Mi}}
   serviceType: ClusterIP
 
 # The defaults of every worker group. There is no number of workers here, because each upgrade or rollback would then

@@ -1,16 +1,15 @@
 package com.dinvale.modelpool.api;
-import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.ByteString;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.RandomAccess;
@@ -53,15 +52,20 @@ final class MessageTable<M extends MessageLite> {
         }
 
         /** As {@link #writeField}. */
-ByteString encodeField(int fieldNumber) {
-byte[] bytes = new byte[messages.stream().mapToInt(message -> CodedOutputStream.computeByteArraySize(fieldNumber, message.bytes)).sum()];
-try { writeField(fieldNumber, CodedOutputStream.newInstance(bytes)); } catch (IOException e) {
-throw new AssertionError("the array has the field's serialized size", e);
-}
-return UnsafeByteOperations.unsafeWrap(bytes);
-}
+        ByteString encodeField(int fieldNumber) {
+            byte[] bytes = new byte
+                    [messages.stream()
+                            .mapToInt(message -> CodedOutputStream.computeByteArraySize(fieldNumber, message.bytes))
+                            .sum()];
+            try {
+                writeField(fieldNumber, CodedOutputStream.newInstance(bytes));
+            } catch (IOException e) {
+                throw new AssertionError("the array has the field's serialized size", e);
+            }
+            return UnsafeByteOperations.unsafeWrap(bytes);
+        }
 
-/** Writes the messages as the repeated field {@code fieldNumber}, without parsing them. */
+        /** Writes the messages as the repeated field {@code fieldNumber}, without parsing them. */
         void writeField(int fieldNumber, CodedOutputStream output) throws IOException {
             for (EncodedMessage message : messages) {
                 output.writeByteArray(fieldNumber, message.bytes);
@@ -70,9 +74,9 @@ return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
     /** A table has far fewer messages than fit so many bits. */
-private static final int INDEX_BITS = 24;
+    private static final int INDEX_BITS = 24;
 
-private final Schema<M> schema;
+    private final Schema<M> schema;
     private final MessageTrie byName;
     private final MessageTrie byTerm;
     private final long nextOrdinal;
@@ -255,11 +259,11 @@ private final Schema<M> schema;
 
     private View<M> sortMessages(List<EncodedMessage> messages) {
         // A comparator would miss the cache twice for each comparison.
-long[] order = new long[messages.size()];
-Arrays.setAll(order, index -> messages.get(index).ordinal << INDEX_BITS | index);
-Arrays.sort(order);
-EncodedMessage[] sorted = new EncodedMessage[order.length];
-Arrays.setAll(sorted, index -> messages.get((int) order[index] & ((1 << INDEX_BITS) - 1)));
-return new View<>(schema.parser(), Arrays.asList(sorted));
+        long[] order = new long[messages.size()];
+        Arrays.setAll(order, index -> messages.get(index).ordinal << INDEX_BITS | index);
+        Arrays.sort(order);
+        EncodedMessage[] sorted = new EncodedMessage[order.length];
+        Arrays.setAll(sorted, index -> messages.get((int) order[index] & ((1 << INDEX_BITS) - 1)));
+        return new View<>(schema.parser(), Arrays.asList(sorted));
     }
 }

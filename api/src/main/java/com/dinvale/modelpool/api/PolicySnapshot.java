@@ -1,6 +1,4 @@
 package com.dinvale.modelpool.api;
-import java.util.OptionalLong;
-import java.lang.ref.WeakReference;
 
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ClientKey;
@@ -16,9 +14,11 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -36,9 +36,9 @@ public final class PolicySnapshot {
     public static final int MAX_COMPATIBLE_MODELS = 20_000;
 
     /** So many take about a millisecond. */
-private static final int MAX_SMALL_UPDATE_MODELS = 256;
+    private static final int MAX_SMALL_UPDATE_MODELS = 256;
 
-/** The terms of the models' index, beside the digests. */
+    /** The terms of the models' index, beside the digests. */
     private static final String RESERVED = "reserved";
 
     private static final String SUPERVISED = "supervised";
@@ -54,14 +54,14 @@ private static final int MAX_SMALL_UPDATE_MODELS = 256;
             RevokedIds.NONE);
 
     /** {@code head} lacks its models, which {@code models} has as a serialized {@link Policy}. */
-public record SplitUpdate(PolicyUpdate head, ByteString models) {}
+    public record SplitUpdate(PolicyUpdate head, ByteString models) {}
 
-private final Policy settings;
+    private final Policy settings;
     private final int gatewayCount;
     private final MessageTable<ModelPolicy> models;
     private final MessageTable<ClientKey> keys;
     private final RevokedIds revokedIds;
-private volatile @Nullable WeakReference<ModelChanges> lastChanges;
+    private volatile @Nullable WeakReference<ModelChanges> lastChanges;
 
     /** Indexes every model. Derive a snapshot from a related one instead where there is one. */
     public PolicySnapshot(Policy policy) {
@@ -168,7 +168,8 @@ private volatile @Nullable WeakReference<ModelChanges> lastChanges;
     public static PolicySnapshot readPolicy(CodedInputStream input) throws IOException {
         UnknownFieldSet.Builder otherFields = UnknownFieldSet.newBuilder();
         PolicySnapshot tables = NONE.readModels(input, otherFields);
-        PolicySnapshot rest = new PolicySnapshot(Policy.parseFrom(otherFields.build().toByteString()));
+        PolicySnapshot rest =
+                new PolicySnapshot(Policy.parseFrom(otherFields.build().toByteString()));
         return new PolicySnapshot(rest.settings, rest.gatewayCount, tables.models, rest.keys, rest.revokedIds);
     }
 
@@ -292,9 +293,11 @@ private volatile @Nullable WeakReference<ModelChanges> lastChanges;
     }
 
     /** Returns one of {@code ids} that is in {@code Policy.revoked_digest_ids}. */
-public OptionalLong findRevokedId(Set<Long> ids) { return revokedIds.findAny(ids); }
+    public OptionalLong findRevokedId(Set<Long> ids) {
+        return revokedIds.findAny(ids);
+    }
 
-/** Returns {@code Policy.revoked_digest_ids}. */
+    /** Returns {@code Policy.revoked_digest_ids}. */
     public LongStream streamRevokedIds() {
         return revokedIds.streamIds(0);
     }
@@ -302,16 +305,16 @@ public OptionalLong findRevokedId(Set<Long> ids) { return revokedIds.findAny(ids
     /**
      * Returns how the models of this snapshot differ from those of {@code base}. If one snapshot was derived from the
      * other, in any number of steps, the cost follows the number of changed models. While a caller holds the result, a
- * repeated call costs nothing.
- */
+     * repeated call costs nothing.
+     */
     public ModelChanges compareModels(PolicySnapshot base) {
         WeakReference<ModelChanges> reference = lastChanges;
-ModelChanges changes = reference == null ? null : reference.get();
-if (changes == null || !changes.hasBase(base.models)) {
-changes = new ModelChanges(base.models, models);
-lastChanges = new WeakReference<>(changes);
-}
-return changes;
+        ModelChanges changes = reference == null ? null : reference.get();
+        if (changes == null || !changes.hasBase(base.models)) {
+            changes = new ModelChanges(base.models, models);
+            lastChanges = new WeakReference<>(changes);
+        }
+        return changes;
     }
 
     /** Returns at least the names of {@link #compareModels}, or null if that would cost more than {@code limit} of them. */
@@ -347,32 +350,34 @@ return changes;
 
     /** Creates the update that turns {@code base} into this snapshot; from {@link #NONE}, a whole snapshot. */
     public PolicyUpdate createUpdate(PolicySnapshot base) {
-ModelChanges changes = compareModels(base);
-PolicyUpdate.Builder update = createUpdateHead(base, changes);
-update.getPolicyBuilder().addAllModels(changes.changed());
-return update.build();
-}
+        ModelChanges changes = compareModels(base);
+        PolicyUpdate.Builder update = createUpdateHead(base, changes);
+        update.getPolicyBuilder().addAllModels(changes.changed());
+        return update.build();
+    }
 
-/** Whether the update from {@code base} has more models than an event loop should encode or apply. */
-public boolean hasLargeUpdate(PolicySnapshot base) {
-return findChangedNames(base, MAX_SMALL_UPDATE_MODELS) == null;
-}
+    /** Whether the update from {@code base} has more models than an event loop should encode or apply. */
+    public boolean hasLargeUpdate(PolicySnapshot base) {
+        return findChangedNames(base, MAX_SMALL_UPDATE_MODELS) == null;
+    }
 
-/** As {@link #createUpdate}, without parsing a model. */
-public SplitUpdate createSplitUpdate(PolicySnapshot base) {
-ModelChanges changes = compareModels(base);
-return new SplitUpdate(createUpdateHead(base, changes).build(), changes.encodeChanged(Policy.MODELS_FIELD_NUMBER));
-}
+    /** As {@link #createUpdate}, without parsing a model. */
+    public SplitUpdate createSplitUpdate(PolicySnapshot base) {
+        ModelChanges changes = compareModels(base);
+        return new SplitUpdate(
+                createUpdateHead(base, changes).build(), changes.encodeChanged(Policy.MODELS_FIELD_NUMBER));
+    }
 
-/** As {@link #applyUpdate}, for the two parts of a {@link SplitUpdate}. */
-public PolicySnapshot applySplitUpdate(PolicyUpdate head, CodedInputStream encodedModels) throws IOException {
-PolicySnapshot next = applyUpdate(head);
-return next.getRevision() == getRevision() ? this : next.readModels(encodedModels, UnknownFieldSet.newBuilder());
-}
+    /** As {@link #applyUpdate}, for the two parts of a {@link SplitUpdate}. */
+    public PolicySnapshot applySplitUpdate(PolicyUpdate head, CodedInputStream encodedModels) throws IOException {
+        PolicySnapshot next = applyUpdate(head);
+        return next.getRevision() == getRevision()
+                ? this
+                : next.readModels(encodedModels, UnknownFieldSet.newBuilder());
+    }
 
-private PolicyUpdate.Builder createUpdateHead(PolicySnapshot base, ModelChanges changes) {
-Policy.Builder policy = settings.toBuilder()
-                .addAllRevokedDigestIds(revokedIds.listAddedIds(base.revokedIds));
+    private PolicyUpdate.Builder createUpdateHead(PolicySnapshot base, ModelChanges changes) {
+        Policy.Builder policy = settings.toBuilder().addAllRevokedDigestIds(revokedIds.listAddedIds(base.revokedIds));
         PolicyUpdate.Builder update = PolicyUpdate.newBuilder()
                 .setBaseRevision(base.getRevision())
                 .addAllRemovedModels(changes.listRemovedNames());

@@ -1,9 +1,9 @@
 package com.dinvale.modelpool.api;
-import java.util.OptionalLong;
-import java.util.Set;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -36,23 +36,31 @@ public final class RevokedIds {
         return Math.min(countStored(), MAX_COUNT);
     }
 
-    private int getOffset(int index) { return index + countStored() - getCount(); }
+    private int getOffset(int index) {
+        return index + countStored() - getCount();
+    }
 
-private long[] getChunk(int offset) { return offset / CHUNK_LENGTH < fullChunks.length ? fullChunks[offset / CHUNK_LENGTH] : lastChunk; }
+    private long[] getChunk(int offset) {
+        return offset / CHUNK_LENGTH < fullChunks.length ? fullChunks[offset / CHUNK_LENGTH] : lastChunk;
+    }
 
-private long getId(int index) { return getChunk(getOffset(index))[getOffset(index) % CHUNK_LENGTH]; }
+    private long getId(int index) {
+        return getChunk(getOffset(index))[getOffset(index) % CHUNK_LENGTH];
+    }
 
-OptionalLong findAny(Set<Long> ids) {
-// The ids are hashes, so one bit for each rules out nearly every other.
-long mask = ids.stream().mapToLong(id -> 1L << id).reduce(0, (first, second) -> first | second);
-for (int offset = getOffset(0); mask != 0 && offset < countStored(); ) {
-long[] chunk = getChunk(offset);
-for (int index = offset % CHUNK_LENGTH; index < chunk.length; index++, offset++) {
-if ((mask >>> chunk[index] & 1) != 0 && ids.contains(chunk[index])) { return OptionalLong.of(chunk[index]); }
-}
-}
-return OptionalLong.empty();
-}
+    OptionalLong findAny(Set<Long> ids) {
+        // The ids are hashes, so one bit for each rules out nearly every other.
+        long mask = ids.stream().mapToLong(id -> 1L << id).reduce(0, (first, second) -> first | second);
+        for (int offset = getOffset(0); mask != 0 && offset < countStored(); ) {
+            long[] chunk = getChunk(offset);
+            for (int index = offset % CHUNK_LENGTH; index < chunk.length; index++, offset++) {
+                if ((mask >>> chunk[index] & 1) != 0 && ids.contains(chunk[index])) {
+                    return OptionalLong.of(chunk[index]);
+                }
+            }
+        }
+        return OptionalLong.empty();
+    }
 
     /** Returns the ids from {@code firstIndex} on, oldest first. */
     LongStream streamIds(int firstIndex) {
@@ -91,14 +99,22 @@ return OptionalLong.empty();
 
     private boolean beginsWithEndOf(RevokedIds base, int count) {
         for (int index = 0; index < count; ) {
-int offset = getOffset(index);
-int baseOffset = base.getOffset(base.getCount() - count + index);
-int start = offset % CHUNK_LENGTH;
-int baseStart = baseOffset % CHUNK_LENGTH;
-int length = Math.min(count - index, CHUNK_LENGTH - Math.max(start, baseStart));
-if (!Arrays.equals(getChunk(offset), start, start + length, base.getChunk(baseOffset), baseStart, baseStart + length)) { return false; }
-index += length;
-}
+            int offset = getOffset(index);
+            int baseOffset = base.getOffset(base.getCount() - count + index);
+            int start = offset % CHUNK_LENGTH;
+            int baseStart = baseOffset % CHUNK_LENGTH;
+            int length = Math.min(count - index, CHUNK_LENGTH - Math.max(start, baseStart));
+            if (!Arrays.equals(
+                    getChunk(offset),
+                    start,
+                    start + length,
+                    base.getChunk(baseOffset),
+                    baseStart,
+                    baseStart + length)) {
+                return false;
+            }
+            index += length;
+        }
         return true;
     }
 }

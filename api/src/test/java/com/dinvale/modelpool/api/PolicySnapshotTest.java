@@ -1,5 +1,4 @@
 package com.dinvale.modelpool.api;
-import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -56,9 +56,17 @@ class PolicySnapshotTest {
 
         PolicyUpdate update = new PolicySnapshot(next).createUpdate(new PolicySnapshot(base));
 
-        assertThat(new PolicySnapshot(base).applyUpdate(update).findRevokedId(Set.of(-1L, -9L)).isPresent()).isEqualTo(addedIds.contains(-1L));
-assertThat(new PolicySnapshot(base).applyUpdate(update).findRevokedId(Set.of(0L)).isPresent()).isEqualTo(next.getRevokedDigestIdsList().contains(0L));
-assertThat(update.getPolicy().getRevokedDigestIdsCount()).isLessThanOrEqualTo(addedIds.size());
+        assertThat(new PolicySnapshot(base)
+                        .applyUpdate(update)
+                        .findRevokedId(Set.of(-1L, -9L))
+                        .isPresent())
+                .isEqualTo(addedIds.contains(-1L));
+        assertThat(new PolicySnapshot(base)
+                        .applyUpdate(update)
+                        .findRevokedId(Set.of(0L))
+                        .isPresent())
+                .isEqualTo(next.getRevokedDigestIdsList().contains(0L));
+        assertThat(update.getPolicy().getRevokedDigestIdsCount()).isLessThanOrEqualTo(addedIds.size());
 
         assertThat(new PolicySnapshot(base).applyUpdate(update).toPolicy()).isEqualTo(next);
     }
@@ -156,20 +164,30 @@ assertThat(update.getPolicy().getRevokedDigestIdsCount()).isLessThanOrEqualTo(ad
     }
 
     @Test
-void splitUpdateGivesTheSameSnapshotAsAWholeOne() throws IOException {
-PolicySnapshot base = createSnapshot("a", 1, Map.of(1, 1, 2, 1));
-PolicySnapshot next = base.changeModels(IntStream.range(0, 300).mapToObj(index -> createModel(index, index)).toList(), List.of("model-1")).replaceSettings(base.getSettings().toBuilder().setRevision(2));
+    void splitUpdateGivesTheSameSnapshotAsAWholeOne() throws IOException {
+        PolicySnapshot base = createSnapshot("a", 1, Map.of(1, 1, 2, 1));
+        PolicySnapshot next = base.changeModels(
+                        IntStream.range(0, 300)
+                                .mapToObj(index -> createModel(index, index))
+                                .toList(),
+                        List.of("model-1"))
+                .replaceSettings(base.getSettings().toBuilder().setRevision(2));
 
-for (PolicySnapshot receiver : List.of(base, PolicySnapshot.NONE)) {
-PolicySnapshot.SplitUpdate update = next.createSplitUpdate(receiver);
-assertThat(next.hasLargeUpdate(receiver)).isTrue();
-assertThat(receiver.applySplitUpdate(update.head(), update.models().newCodedInput()).toPolicy()).isEqualTo(next.toPolicy());
-assertThat(next.applySplitUpdate(update.head(), update.models().newCodedInput())).isSameAs(next);
-}
-assertThat(next.applyUpdate(next.createEmptyUpdate()).hasLargeUpdate(next)).isFalse();
-}
+        for (PolicySnapshot receiver : List.of(base, PolicySnapshot.NONE)) {
+            PolicySnapshot.SplitUpdate update = next.createSplitUpdate(receiver);
+            assertThat(next.hasLargeUpdate(receiver)).isTrue();
+            assertThat(receiver.applySplitUpdate(update.head(), update.models().newCodedInput())
+                            .toPolicy())
+                    .isEqualTo(next.toPolicy());
+            assertThat(next.applySplitUpdate(update.head(), update.models().newCodedInput()))
+                    .isSameAs(next);
+        }
+        assertThat(next.applyUpdate(next.createEmptyUpdate()).hasLargeUpdate(next))
+                .isFalse();
+    }
 
-@Test void streamedPolicyIsAnOrdinaryMessage() throws IOException {
+    @Test
+    void streamedPolicyIsAnOrdinaryMessage() throws IOException {
         Policy policy = Policy.newBuilder()
                 .setClusterId("a")
                 .setRevision(3)

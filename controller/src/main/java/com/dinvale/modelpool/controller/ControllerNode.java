@@ -1,5 +1,4 @@
 package com.dinvale.modelpool.controller;
-import com.dinvale.modelpool.controller.admin.WriteMode;
 
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
@@ -21,6 +20,7 @@ import com.dinvale.modelpool.controller.admin.RestoreRoute;
 import com.dinvale.modelpool.controller.admin.RootToken;
 import com.dinvale.modelpool.controller.admin.RouteTable;
 import com.dinvale.modelpool.controller.admin.StoreAccessRoutes;
+import com.dinvale.modelpool.controller.admin.WriteMode;
 import com.dinvale.modelpool.controller.console.ConsoleAssets;
 import com.dinvale.modelpool.controller.console.HistoryService;
 import com.dinvale.modelpool.controller.fence.FenceService;

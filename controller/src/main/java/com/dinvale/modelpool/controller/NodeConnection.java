@@ -41,10 +41,8 @@ final class NodeConnection implements NodeSession {
     private long policyRevision;
     private long sentRevision;
 
-/** A split update travels alone: it follows the report of its base, and the next update follows its own. */
-private boolean splitUpdateSent;
-
-
+    /** A split update travels alone: it follows the report of its base, and the next update follows its own. */
+    private boolean splitUpdateSent;
 
     /** Null for a gateway, which gets the whole policy. */
     private @Nullable ExcerptFeed excerpts;
@@ -69,7 +67,7 @@ private boolean splitUpdateSent;
     void onMessage(NodeMessage message) {
         lastMessageNanos = scheduler.getNanos();
 
-        if (message.getPolicyRevision() != policyRevision && message.getPolicyRevision() < gapEndRevision ) {
+        if (message.getPolicyRevision() != policyRevision && message.getPolicyRevision() < gapEndRevision) {
             // Another gateway has relayed that revision. The next tick sends the difference from it.
             sentRevision = 0;
         }
@@ -193,22 +191,27 @@ private boolean splitUpdateSent;
         long baseRevision = Math.max(sentRevision, policyRevision);
         if (excerpts != null) {
             sendExcerpt(excerpts, publisher.getPolicy());
-        } else if (link != null && baseRevision < publisher.getPolicy().getRevision() ) {
-boolean awaitsReport = sentRevision > policyRevision;
-if (awaitsReport && splitUpdateSent) { return; }
-boolean split = hello.getGateway().getReadsSplitUpdates() && publisher.isLarge(baseRevision);
-if (awaitsReport && split) { return; }
-splitUpdateSent = split;
-if (split) {
-PolicyPublisher.LargeUpdate update = publisher.getLargeUpdate(baseRevision, scheduler.getNanos());
-update.content().thenAccept(link::sendSplitUpdate);
-sentRevision = update.revision();
+        } else if (link != null && baseRevision < publisher.getPolicy().getRevision()) {
+            boolean awaitsReport = sentRevision > policyRevision;
+            if (awaitsReport && splitUpdateSent) {
+                return;
+            }
+            boolean split = hello.getGateway().getReadsSplitUpdates() && publisher.isLarge(baseRevision);
+            if (awaitsReport && split) {
+                return;
+            }
+            splitUpdateSent = split;
+            if (split) {
+                PolicyPublisher.LargeUpdate update = publisher.getLargeUpdate(baseRevision, scheduler.getNanos());
+                update.content().thenAccept(link::sendSplitUpdate);
+                sentRevision = update.revision();
 
-} else {
-link.sendFrame(publisher.getUpdateFrame(baseRevision));
-sentRevision = publisher.getPolicy().getRevision();
-}
-gapEndRevision = baseRevision + 1 < sentRevision ? sentRevision : gapEndRevision; }
+            } else {
+                link.sendFrame(publisher.getUpdateFrame(baseRevision));
+                sentRevision = publisher.getPolicy().getRevision();
+            }
+            gapEndRevision = baseRevision + 1 < sentRevision ? sentRevision : gapEndRevision;
+        }
     }
 
     private void sendExcerpt(ExcerptFeed feed, PolicySnapshot policy) {

@@ -1,10 +1,9 @@
 package com.dinvale.modelpool.controller;
-import io.netty.buffer.Unpooled;
-import com.dinvale.modelpool.api.PolicySnapshot;
 
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeMessage;
@@ -12,6 +11,7 @@ import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -159,11 +159,16 @@ final class NodeLink {
     }
 
     /** Any thread may call this. */
-void sendSplitUpdate(PolicySnapshot.SplitUpdate update) {
-thread.getIoLoop().execute(() -> link.send(ControllerMessage.newBuilder().setPolicyUpdate(update.head()).build(), Unpooled.wrappedBuffer(update.models().asReadOnlyByteBuffer())));
-}
+    void sendSplitUpdate(PolicySnapshot.SplitUpdate update) {
+        thread.getIoLoop()
+                .execute(() -> link.send(
+                        ControllerMessage.newBuilder()
+                                .setPolicyUpdate(update.head())
+                                .build(),
+                        Unpooled.wrappedBuffer(update.models().asReadOnlyByteBuffer())));
+    }
 
-/** Closes the link after the messages that were sent. None is delivered afterwards; the connection ends later. */
+    /** Closes the link after the messages that were sent. None is delivered afterwards; the connection ends later. */
     void close() {
         if (!closed) {
             closed = true;

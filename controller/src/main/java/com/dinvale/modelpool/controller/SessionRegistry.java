@@ -215,7 +215,7 @@ final class SessionRegistry {
 
     void onTick() {
         rollbackDetector.checkGateways();
-publisher.expireLargeUpdates(context.getScheduler().getNanos());
+        publisher.expireLargeUpdates(context.getScheduler().getNanos());
         long unpausedNanos = getUnpausedNanos();
         for (NodeConnection session : sessions.values()) {
             // A worker gets a missed excerpt with its first report.

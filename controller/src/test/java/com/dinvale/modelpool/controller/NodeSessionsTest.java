@@ -62,7 +62,7 @@ class NodeSessionsTest {
     private int httpPort;
     private int linkPort;
     private int dialCount;
-private int modelCount = MODEL_COUNT;
+    private int modelCount = MODEL_COUNT;
     private boolean standbyFirst;
     private boolean supportedRelease = true;
     private String workerAddress = HOST + ":1";
@@ -153,19 +153,20 @@ private int modelCount = MODEL_COUNT;
     }
 
     @Test
-void changeOfManyModelsTravelsAsAPayloadThatNoLaterOneOvertakes() throws Exception {
-Node node = new Node("node", 1, "", 0);
-modelCount = 2000;
-applyPool(1);
-long lastRevision = applyPool(2);
+    void changeOfManyModelsTravelsAsAPayloadThatNoLaterOneOvertakes() throws Exception {
+        Node node = new Node("node", 1, "", 0);
+        modelCount = 2000;
+        applyPool(1);
+        long lastRevision = applyPool(2);
 
-waitUntil(() -> node.revision == lastRevision);
+        waitUntil(() -> node.revision == lastRevision);
 
-assertThat(node.payloadCount).isPositive();
-assertThat(node.ignoredCount).isZero();
-}
+        assertThat(node.payloadCount).isPositive();
+        assertThat(node.ignoredCount).isZero();
+    }
 
-@Test void differenceThatDoesNotFitIsSentAgain() throws Exception {
+    @Test
+    void differenceThatDoesNotFitIsSentAgain() throws Exception {
         long firstRevision = applyPool(1);
         relayedRevision = applyPool(2);
         long lastRevision = applyPool(3);
@@ -269,8 +270,8 @@ assertThat(node.ignoredCount).isZero();
         private volatile int snapshotCount;
         private volatile int lastModelCount;
         private volatile int heartbeatCount;
-private volatile int payloadCount;
-private volatile int ignoredCount;
+        private volatile int payloadCount;
+        private volatile int ignoredCount;
 
         private boolean opened;
         private volatile boolean closed;
@@ -286,7 +287,8 @@ private volatile int ignoredCount;
                             ? builder.setWorker(WorkerSpec.newBuilder()
                                     .setLinkAddress(workerAddress)
                                     .setDistinguishesVersions(supportedRelease))
-                            : builder.setGateway(GatewaySpec.newBuilder().setReadsSplitUpdates(true)
+                            : builder.setGateway(GatewaySpec.newBuilder()
+                                    .setReadsSplitUpdates(true)
                                     .setPoolSchemaVersion(supportedRelease ? ModelSchema.MIN_VERSION : 0)))
                     .build();
             dialController();
@@ -331,7 +333,10 @@ private volatile int ignoredCount;
                 snapshotCount += update.getBaseRevision() == 0 ? 1 : 0;
                 lastModelCount = update.getPolicy().getModelsCount();
                 payloadCount += payload.isReadable() ? 1 : 0;
-revision = update.getPolicy().getRevision(); } else if (message.hasPolicyUpdate()) { ignoredCount++; } else if (message.hasPolicyExcerpt()) {
+                revision = update.getPolicy().getRevision();
+            } else if (message.hasPolicyUpdate()) {
+                ignoredCount++;
+            } else if (message.hasPolicyExcerpt()) {
                 lastModelCount = message.getPolicyExcerpt().getPolicy().getModelsCount();
                 revision = message.getPolicyExcerpt().getPolicy().getRevision();
             } else if (message.hasRedirect()) {

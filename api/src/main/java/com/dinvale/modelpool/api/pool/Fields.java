@@ -176,6 +176,9 @@ final class Fields {
 
     private static String abbreviateText(String text) {
         String prefix = text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
+        if (prefix.chars().allMatch(character -> character >= ' ' && character <= '~')) {
+            return prefix;
+        }
         return INVISIBLE_CHARACTER
                 .matcher(CONTROL_CHARACTER.matcher(prefix).replaceAll("?"))
                 .replaceAll(match ->

@@ -44,6 +44,7 @@ final class PolicyStateMachine extends BaseStateMachine {
     private volatile ReplicatedState state;
     private volatile @Nullable Throwable logFailure;
     private volatile boolean reloading;
+    private volatile boolean applying;
 
     /** The size of a snapshot that takes as long to load as the entries since the last one take to replay. */
     private long replayBytes;
@@ -75,11 +76,14 @@ final class PolicyStateMachine extends BaseStateMachine {
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         ReplicatedState next;
+        applying = true;
         try {
             next = applyEntry(state, entry);
         } catch (IOException e) {
             // Throwing stops the Raft server; a failed future would skip the entry.
             throw new IllegalStateException("log entry " + entry.getIndex() + " is malformed", e);
+        } finally {
+            applying = false;
         }
         if (next != null) {
             if (next.policy().getRevision() != state.policy().getRevision()) {
@@ -138,6 +142,11 @@ final class PolicyStateMachine extends BaseStateMachine {
             reloading = false;
         }
         return super.getLastAppliedTermIndex();
+    }
+
+    /** Returns whether an entry is being applied, which needs no disk, and takes seconds if it sets every model of a large pool. */
+    boolean isApplying() {
+        return applying;
     }
 
     /** Returns whether a snapshot has been received whole, and Ratis has not yet finished loading it. */

@@ -115,7 +115,9 @@ public final class RaftMember implements AutoCloseable {
         // The thread that applies entries also writes the snapshots.
         monitor.setBacklogs(List.of(
                 () -> findWaitingIndex(log.getFlushIndex(), () -> log.getNextIndex() - 1),
-                () -> findWaitingIndex(getAppliedIndex(), log::getLastCommittedIndex)));
+                () -> stateMachine.isApplying()
+                        ? OptionalLong.empty()
+                        : findWaitingIndex(getAppliedIndex(), log::getLastCommittedIndex)));
     }
 
     /** A server that has failed makes no progress either, but can be restarted. */

@@ -390,8 +390,10 @@ public final class GatewayCoordinator {
         if (request.getRequestsPolicy()
                 && request.getAppliedRevision() < getPolicy().getRevision()) {
             // A large update would stall both gateways. One that has a leader gets it from there.
-PolicyUpdate update = policy.createUpdate(request.getAppliedRevision(), !request.getHasLeader());
-if (update != null) { reply.setPolicyUpdate(update); }
+            PolicyUpdate update = policy.createUpdate(request.getAppliedRevision(), !request.getHasLeader());
+            if (update != null) {
+                reply.setPolicyUpdate(update);
+            }
         }
         if (request.getRequestsDirectory()) {
             reply.setDirectory(workers.createSnapshot());
@@ -400,11 +402,12 @@ if (update != null) { reply.setPolicyUpdate(update); }
     }
 
     private boolean applyPolicy(PolicyUpdate update) {
-return applyPolicy(getPolicy().applyUpdate(update), update.getSerializedSize());
-}
+        return applyPolicy(getPolicy().applyUpdate(update), update.getSerializedSize());
+    }
 
-/** Applies a leader's update of {@code updateBytes}, which another thread has turned into {@code next}, unless it is outdated. */
-public boolean applyPolicy(PolicySnapshot next, long updateBytes) { if (!policy.applyPolicy(next, updateBytes)) {
+    /** Applies a leader's update of {@code updateBytes}, which another thread has turned into {@code next}, unless it is outdated. */
+    public boolean applyPolicy(PolicySnapshot next, long updateBytes) {
+        if (!policy.applyPolicy(next, updateBytes)) {
             return false;
         }
         onPolicyApplied();

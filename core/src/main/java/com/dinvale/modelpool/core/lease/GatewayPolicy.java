@@ -1,5 +1,4 @@
 package com.dinvale.modelpool.core.lease;
-import org.jspecify.annotations.Nullable;
 
 import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
@@ -7,6 +6,7 @@ import com.dinvale.modelpool.api.RecentPolicies;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.PolicyVersion;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's policy, in memory and on disk. It only moves forward in one history, also across a restart. The policy from
@@ -56,16 +56,18 @@ final class GatewayPolicy {
     }
 
     /** Returns null for a large update, unless {@code allowsLarge}. */
-@Nullable PolicyUpdate createUpdate(long baseRevision, boolean allowsLarge) {
-PolicySnapshot base = recentPolicies.findPolicy(baseRevision);
-return !allowsLarge && applied.hasLargeUpdate(base) ? null : applied.createUpdate(base);
-}
+    @Nullable
+    PolicyUpdate createUpdate(long baseRevision, boolean allowsLarge) {
+        PolicySnapshot base = recentPolicies.findPolicy(baseRevision);
+        return !allowsLarge && applied.hasLargeUpdate(base) ? null : applied.createUpdate(base);
+    }
 
     /** Applies and stores {@code next}, and returns true, if it continues the history of {@link #getNewest}. */
-boolean applyPolicy(PolicySnapshot next, long updateBytes) {
+    boolean applyPolicy(PolicySnapshot next, long updateBytes) {
         Policy known = newest.getSettings();
         boolean sameCluster = next.getSettings().getClusterId().equals(known.getClusterId());
-        if (next.getRevision() <= applied.getRevision() || (!sameCluster && applied.getRevision() != 0)
+        if (next.getRevision() <= applied.getRevision()
+                || (!sameCluster && applied.getRevision() != 0)
                 || (sameCluster
                         && !PolicyLineage.includesVersion(next.getSettings(), PolicyLineage.getVersion(known)))) {
             return false;

@@ -55,11 +55,15 @@ public record PoolChange(
     }
 
     /** As the other overload, with the revocations of {@code state}. */
-public void checkPreconditions(ReplicatedState state) {
-checkPreconditions(state.policy(), scope instanceof ChangeScope.Merge && expectedRevision.isPresent() ? state.message().getRevocationsList() : state.selectRevocations(models));
-}
+    public void checkPreconditions(ReplicatedState state) {
+        checkPreconditions(
+                state.policy(),
+                scope instanceof ChangeScope.Merge && expectedRevision.isPresent()
+                        ? state.message().getRevocationsList()
+                        : state.selectRevocations(models));
+    }
 
-/** Makes the checks that protect the pool from a stale file. They need neither the store nor the workers. */
+    /** Makes the checks that protect the pool from a stale file. They need neither the store nor the workers. */
     public void checkPreconditions(PolicySnapshot current, List<Revocation> revocations) {
         expectedRevision.ifPresent(revision -> scope.checkRevision(current, revocations, revision));
         List<String> dropped = scope.listDroppedNames(current, models);

@@ -9,7 +9,6 @@ import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.Revocation;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +37,9 @@ public final class RecentRevocations {
             }
         }
         current.findRevokedId(pathsById.keySet()).ifPresent(id -> {
-throw new ChangeRefusedException(pathsById.get(id) + ", which was revoked before a forced restore; approving it again needs reapprove");
-});
+            throw new ChangeRefusedException(pathsById.get(id)
+                    + ", which was revoked before a forced restore; approving it again needs reapprove");
+        });
     }
 
     /** Returns the approvals of {@code current} that {@code next} lacks, as revocations at the revision of {@code next}. */

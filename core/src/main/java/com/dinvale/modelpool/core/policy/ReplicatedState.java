@@ -1,5 +1,4 @@
 package com.dinvale.modelpool.core.policy;
-import java.util.concurrent.ConcurrentHashMap;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.PolicyLineage;
@@ -34,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,10 +43,11 @@ import org.jspecify.annotations.Nullable;
  * The controllers' state and its deterministic transitions. Immutable.
  *
  * @param message its policy has only the settings; {@link #toMessage} returns the whole state
-  * @param revokedDigests at least those of the revocations. Later states share the set and add to it
+ * @param revokedDigests at least those of the revocations. Later states share the set and add to it
  * @param migratedPolicy {@code policy} with the rollout records that release 0.4.0 has left beside it; usually the same
  */
-public record ReplicatedState(ControllerState message, PolicySnapshot policy, PolicySnapshot migratedPolicy, Set<String> revokedDigests) {
+public record ReplicatedState(
+        ControllerState message, PolicySnapshot policy, PolicySnapshot migratedPolicy, Set<String> revokedDigests) {
     /** Of states and commands. */
     public static final int FORMAT_VERSION = 1;
     /** The epoch is above this bit in terms and revisions. */
@@ -59,36 +60,50 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Po
     public static final int MAX_REVOCATIONS = RevokedIds.MAX_REVOCATIONS;
 
     /** Each of these shifts the full list once. */
-private static final int MAX_APPENDED_REVOCATIONS = 64;
+    private static final int MAX_APPENDED_REVOCATIONS = 64;
 
-private static final int MAX_UNACKNOWLEDGED_CHANGES = 256;
+    private static final int MAX_UNACKNOWLEDGED_CHANGES = 256;
 
     public static ReplicatedState parseState(ControllerState message) {
         checkFormat(message.getFormatVersion());
         PolicySnapshot policy = new PolicySnapshot(message.getPolicy());
         return createState(
-                message.toBuilder(), policy, UnmigratedRecords.selectRecords(message.getRolloutsList(), policy), indexDigests(message.getRevocationsList())); }
+                message.toBuilder(),
+                policy,
+                UnmigratedRecords.selectRecords(message.getRolloutsList(), policy),
+                indexDigests(message.getRevocationsList()));
+    }
 
-private static Set<String> indexDigests(List<Revocation> revocations) {
-Set<String> digests = ConcurrentHashMap.newKeySet();
-revocations.forEach(revocation -> digests.add(revocation.getDigest()));
-return digests;
-}
+    private static Set<String> indexDigests(List<Revocation> revocations) {
+        Set<String> digests = ConcurrentHashMap.newKeySet();
+        revocations.forEach(revocation -> digests.add(revocation.getDigest()));
+        return digests;
+    }
 
-/** Returns the revocations, or none if that is certain to be as good for a check of {@code models}, which it usually is. */
-public List<Revocation> selectRevocations(List<ModelPolicy> models) {
-return models.stream().anyMatch(model -> EnvironmentApprovals.listAllDigests(model).stream().anyMatch(digest -> revokedDigests.contains(digest) && !EnvironmentApprovals.isApproved(policy, model.getName(), digest))) ? message.getRevocationsList() : List.of();
-}
+    /** Returns the revocations, or none if that is certain to be as good for a check of {@code models}, which it usually is. */
+    public List<Revocation> selectRevocations(List<ModelPolicy> models) {
+        return !revokedDigests.isEmpty()
+                        && models.stream()
+                                .anyMatch(model -> EnvironmentApprovals.listAllDigests(model).stream()
+                                        .anyMatch(digest -> revokedDigests.contains(digest)
+                                                && !EnvironmentApprovals.isApproved(policy, model.getName(), digest)))
+                ? message.getRevocationsList()
+                : List.of();
+    }
 
     private static ReplicatedState createState(
-            ControllerState.Builder message, PolicySnapshot policy, List<RolloutRecord> unmigrated, Set<String> revokedDigests) {
+            ControllerState.Builder message,
+            PolicySnapshot policy,
+            List<RolloutRecord> unmigrated,
+            Set<String> revokedDigests) {
         return new ReplicatedState(
                 message.setPolicy(policy.getSettings())
                         .clearRollouts()
                         .addAllRollouts(unmigrated)
                         .build(),
                 policy,
-                UnmigratedRecords.migratePolicy(unmigrated, policy), revokedDigests);
+                UnmigratedRecords.migratePolicy(unmigrated, policy),
+                revokedDigests);
     }
 
     /** Returns the state in the snapshot file of the log entry {@code index}. */
@@ -197,7 +212,7 @@ return models.stream().anyMatch(model -> EnvironmentApprovals.listAllDigests(mod
         PolicySnapshot nextPolicy = policy;
         if (command.hasPolicyUpdate()) {
             nextPolicy = policy.applyUpdate(command.getPolicyUpdate());
-            recordPolicy(nextPolicy, next.clearCommandParts());
+            recordPolicy(nextPolicy, command.getPolicyUpdate().getPolicy().getModelsList(), next.clearCommandParts());
         }
         next.clearAdminTokens().addAllAdminTokens(listTokensAfter(command));
         if (command.hasSuccessor()) {
@@ -213,7 +228,8 @@ return models.stream().anyMatch(model -> EnvironmentApprovals.listAllDigests(mod
         return createState(
                 next,
                 nextPolicy,
-                UnmigratedRecords.applyCommand(message.getRolloutsList(), command, migratedPolicy, nextPolicy), revokedDigests.size() > 2 * MAX_REVOCATIONS ? indexDigests(next.getRevocationsList()) : revokedDigests);
+                UnmigratedRecords.applyCommand(message.getRolloutsList(), command, migratedPolicy, nextPolicy),
+                revokedDigests.size() > 2 * MAX_REVOCATIONS ? indexDigests(next.getRevocationsList()) : revokedDigests);
     }
 
     /** Gives the models that {@code command} changes their rollout records. It must precede every commit. */
@@ -297,13 +313,13 @@ return models.stream().anyMatch(model -> EnvironmentApprovals.listAllDigests(mod
         return next.build();
     }
 
-    private void recordPolicy(PolicySnapshot nextPolicy, ControllerState.Builder next) {
-        List<ModelPolicy> changedModels =
-                List.copyOf(nextPolicy.compareModels(policy).changed());
+    private void recordPolicy(
+            PolicySnapshot nextPolicy, List<ModelPolicy> changedModels, ControllerState.Builder next) {
         List<Revocation> added = RecentRevocations.listRevocations(policy, nextPolicy);
         next.setPolicy(nextPolicy.getSettings());
         added.forEach(revocation -> revokedDigests.add(revocation.getDigest()));
-if (added.size() > MAX_APPENDED_REVOCATIONS || !selectRevocations(changedModels).isEmpty()) {
+        if (added.size() > MAX_APPENDED_REVOCATIONS
+                || !selectRevocations(changedModels).isEmpty()) {
             Set<String> changedNames =
                     changedModels.stream().map(ModelPolicy::getName).collect(Collectors.toSet());
             List<Revocation> revocations = Stream.concat(
@@ -313,11 +329,14 @@ if (added.size() > MAX_APPENDED_REVOCATIONS || !selectRevocations(changedModels)
                                                     nextPolicy, revocation.getModel(), revocation.getDigest())),
                             added.stream())
                     .toList();
-            next.clearRevocations().addAllRevocations(selectNewest(revocations, MAX_REVOCATIONS)); } else {
-// The usual change reads none of the revocations.
-added.forEach(next::addRevocations);
-while (next.getRevocationsCount() > MAX_REVOCATIONS) { next.removeRevocations(0); }
-}
+            next.clearRevocations().addAllRevocations(selectNewest(revocations, MAX_REVOCATIONS));
+        } else {
+            // The usual change reads none of the revocations.
+            added.forEach(next::addRevocations);
+            while (next.getRevocationsCount() > MAX_REVOCATIONS) {
+                next.removeRevocations(0);
+            }
+        }
         // An addition is fenced too, because a stale gateway would answer 401, 404 or 413, on which no client fails
         // over.
         if (!added.isEmpty()
@@ -338,8 +357,6 @@ while (next.getRevocationsCount() > MAX_REVOCATIONS) { next.removeRevocations(0)
                 || !current.getVersionLabelsMap().equals(next.getVersionLabelsMap())
                 || !current.getApprovedList().containsAll(next.getApprovedList());
     }
-
-    
 
     private void recordWorkers(WorkerDirectory changes, ControllerState.Builder next) {
         Map<String, WorkerAddress> workers = new LinkedHashMap<>();

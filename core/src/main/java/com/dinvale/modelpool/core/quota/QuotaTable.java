@@ -25,12 +25,12 @@ final class QuotaTable {
     private static final long MAX_DROPPED_REFILL_NANOS = 60_000_000_000L;
 
     /**
- * A larger change would stall the requests. Its unused quotas then get the buckets of the history, which are as full as after a
- * restart at the time of this process's start, and never hold more than the new burst.
- */
-private static final int MAX_EAGER_CHANGES = 2048;
+     * A larger change would stall the requests. Its unused quotas then get the buckets of the history, which are as full as after a
+     * restart at the time of this process's start, and never hold more than the new burst.
+     */
+    private static final int MAX_EAGER_CHANGES = 2048;
 
-private final PeerGroup peers;
+    private final PeerGroup peers;
     private final Consumer<QuotaProtocol> roleListener;
     private final ShareHistory history = new ShareHistory();
 
@@ -126,9 +126,9 @@ private final PeerGroup peers;
             quotas.values().forEach(ModelQuota::discardSurplus);
         }
         List<String> names = new ArrayList<>(next.compareModels(previous).listNames());
-if (names.size() > MAX_EAGER_CHANGES) {
-names.removeIf(name -> !quotas.containsKey(name));
-}
+        if (names.size() > MAX_EAGER_CHANGES) {
+            names.removeIf(name -> !quotas.containsKey(name));
+        }
         names.addAll(tenantQuotas.listChangedNames(previousTenants));
         for (String name : names) {
             ModelPolicy definition = findDefinition(next, tenantQuotas, name);

@@ -1,14 +1,8 @@
 package com.dinvale.modelpool.gateway.coordination;
-import com.google.protobuf.CodedInputStream;
-import java.lang.ref.Reference;
-import java.io.IOException;
-import java.io.InputStream;
-import io.netty.buffer.ByteBufInputStream;
-import com.dinvale.modelpool.transport.link.Link;
-import com.dinvale.modelpool.api.ModelChanges;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Caller;
+import com.dinvale.modelpool.api.ModelChanges;
 import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
@@ -41,6 +35,8 @@ import com.dinvale.modelpool.transport.EventClock;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.link.LeaderLink;
+import com.dinvale.modelpool.transport.link.Link;
+import com.google.protobuf.CodedInputStream;
 import io.micrometer.core.instrument.*;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -48,6 +44,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ref.Reference;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -101,7 +101,8 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                 .setNodeId(settings.id())
                 .setIncarnation(new SecureRandom().nextLong(1, Long.MAX_VALUE))
                 .setGateway(GatewaySpec.newBuilder()
-                        .setPoolSchemaVersion(ModelSchema.VERSION).setReadsSplitUpdates(true)
+                        .setPoolSchemaVersion(ModelSchema.VERSION)
+                        .setReadsSplitUpdates(true)
                         .setLinkAddress(linkAddress)
                         .setStorageId(store.getStorageId())
                         .setSocketId(SocketIds.computeSocketId(settings.getListenAddress(mesh.getPort())))
@@ -346,7 +347,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
 
     private final class LeaderListener implements LeaderLink.Listener {
         private EpochPromise promise = store.getInitialPromise();
-private long sessionCount;
+        private long sessionCount;
 
         @Override
         public NodeHello createHello() {
@@ -402,30 +403,40 @@ private long sessionCount;
         }
 
         /** Parses and compares the models on another thread, so that requests do not wait for that. */
-@Override public void onLeaderPayload(ControllerMessage message, ByteBuf payload) {
-PolicySnapshot base = getPolicy();
-long session = sessionCount;
-int updateBytes = payload.readableBytes();
-ByteBuf models = Link.retainPayload(payload);
-Thread.ofPlatform().name("policy-update").daemon().start(() -> {
-try (InputStream input = new ByteBufInputStream(models, true)) {
-PolicySnapshot next = base.applySplitUpdate(message.getPolicyUpdate(), CodedInputStream.newInstance(input));
-ModelChanges changes = next.compareModels(base);
-int changedCount = changes.listNames().size();
-loop.execute(() -> {
-if (session == sessionCount && coordinator.applyPolicy(next, updateBytes)) {
-LOG.info("applied revision {}, which changes {} models", next.getRevision(), changedCount);
-}
-Reference.reachabilityFence(changes);
-});
-} catch (IOException e) {
-LOG.error("the leader's update of {} bytes is malformed", updateBytes, e);
-}
-});
-}
+        @Override
+        public void onLeaderPayload(ControllerMessage message, ByteBuf payload) {
+            PolicySnapshot base = getPolicy();
+            long session = sessionCount;
+            int updateBytes = payload.readableBytes();
+            ByteBuf models = Link.retainPayload(payload);
+            Thread.ofPlatform().name("policy-update").daemon().start(() -> {
+                try (InputStream input = new ByteBufInputStream(models, true)) {
+                    PolicySnapshot next =
+                            base.applySplitUpdate(message.getPolicyUpdate(), CodedInputStream.newInstance(input));
+                    ModelChanges changes = next.compareModels(base);
+                    int changedCount = changes.listNames().size();
+                    loop.execute(() -> {
+                        try {
+                            if (session == sessionCount && coordinator.applyPolicy(next, updateBytes)) {
+                                LOG.info(
+                                        "applied revision {}, which changes {} models",
+                                        next.getRevision(),
+                                        changedCount);
+                            }
+                        } finally {
+                            Reference.reachabilityFence(changes);
+                        }
+                    });
+                } catch (IOException e) {
+                    LOG.error("the leader's update of {} bytes is malformed", updateBytes, e);
+                }
+            });
+        }
 
-@Override public void onLeaderLost() { sessionCount++;
-coordinator.onLeaderLost();
+        @Override
+        public void onLeaderLost() {
+            sessionCount++;
+            coordinator.onLeaderLost();
         }
 
         @Override

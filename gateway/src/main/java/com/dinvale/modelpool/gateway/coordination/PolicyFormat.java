@@ -2,7 +2,6 @@ package com.dinvale.modelpool.gateway.coordination;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.StateFiles;
-import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.StoredDifference;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
@@ -55,7 +54,7 @@ final class PolicyFormat {
         StoredDifference difference = StateFiles.readMessage(file, StoredDifference.parser());
         PolicySnapshot policy = StateFiles.readStream(
                         baseDirectory.resolve(difference.getBaseName()), PolicySnapshot::readPolicy)
-                .applyUpdate(difference.getUpdate());
+                .applySplitUpdate(difference.getUpdate(), difference.getModels().newCodedInput());
         if (policy.getRevision() != difference.getUpdate().getPolicy().getRevision()) {
             throw new IOException(file + " does not fit its base " + difference.getBaseName());
         }
@@ -79,14 +78,16 @@ final class PolicyFormat {
             used = writeBase(policy);
         }
         setBase(used);
-        PolicyUpdate update = policy.createUpdate(used.policy());
+        PolicySnapshot.SplitUpdate update = policy.createSplitUpdate(used.policy());
         StateFiles.writeMessage(
                 file,
                 StoredDifference.newBuilder()
                         .setBaseName(used.name())
-                        .setUpdate(update)
+                        .setUpdate(update.head())
+                        .setModels(update.models())
                         .build());
-        writtenBytes += update.getSerializedSize();
+        writtenBytes +=
+                update.head().getSerializedSize() + (long) update.models().size();
         return false;
     }
 

@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 /** Splits the bytes of a {@link Link} into message bodies. A fragmented body refers to the buffers that it arrived in. */
 final class FrameDecoder {
     private final ByteBufAllocator allocator;
-private final int maxMessageBytes;
+    private final int maxMessageBytes;
     private @Nullable CompositeByteBuf fragments;
     private int missingFragmentBytes;
     private boolean lastFragment;
 
     FrameDecoder(ByteBufAllocator allocator, int maxMessageBytes) {
-this.maxMessageBytes = maxMessageBytes;
+        this.maxMessageBytes = maxMessageBytes;
         this.allocator = allocator;
     }
 
@@ -31,12 +31,9 @@ this.maxMessageBytes = maxMessageBytes;
         int bodyBytes = input.getInt(input.readerIndex());
         byte kind = input.getByte(input.readerIndex() + Integer.BYTES);
         int earlierBytes = kind == Link.WHOLE || fragments == null ? 0 : fragments.readableBytes();
-        if (bodyBytes <= 0
-                || bodyBytes > maxMessageBytes - earlierBytes
-                || kind < 0
-                || kind > Link.LAST_FRAGMENT) {
-            throw new CorruptedFrameException("frame of kind " + kind + " has " + bodyBytes
-                    + " bytes; a message has 1 to " + maxMessageBytes);
+        if (bodyBytes <= 0 || bodyBytes > maxMessageBytes - earlierBytes || kind < 0 || kind > Link.LAST_FRAGMENT) {
+            throw new CorruptedFrameException(
+                    "frame of kind " + kind + " has " + bodyBytes + " bytes; a message has 1 to " + maxMessageBytes);
         }
         if (kind != Link.WHOLE) {
             input.skipBytes(Link.FRAME_PREFIX_BYTES);

@@ -97,11 +97,11 @@ public final class LeaderLink implements AutoCloseable {
         void onLeaderMessage(ControllerMessage message);
 
         /** As {@link #onLeaderMessage}, for a message with a payload, which is valid only during the call. */
-default void onLeaderPayload(ControllerMessage message, ByteBuf payload) {
-onLeaderMessage(message);
-}
+        default void onLeaderPayload(ControllerMessage message, ByteBuf payload) {
+            onLeaderMessage(message);
+        }
 
-default void onLeaderLost() {}
+        default void onLeaderLost() {}
 
         /** A leader has lost changes, and this node's policy lacks them too. */
         default void onPolicyOutdated() {}
@@ -326,7 +326,13 @@ default void onLeaderLost() {}
                 case REDIRECT -> followRedirect(message.getRedirect());
                 case POLICY_REQUEST -> sendPolicy();
                 case BODY_NOT_SET -> {}
-                default -> { if (payload.isReadable()) { listener.onLeaderPayload(message, payload); } else { listener.onLeaderMessage(message); } }
+                default -> {
+                    if (payload.isReadable()) {
+                        listener.onLeaderPayload(message, payload);
+                    } else {
+                        listener.onLeaderMessage(message);
+                    }
+                }
             }
         }
 

@@ -32,11 +32,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Link<S extends MessageLite> {
     public static final int MAX_MESSAGE_BYTES = 80 << 20;
-    
-/** The limit on the links of controllers and between gateways, where a message can have the whole policy or a backup. */
-public static final int MAX_STATE_BYTES = 152 << 20;
 
-public static final int FRAGMENT_BYTES = 64 << 10;
+    /** The limit on the links of controllers and between gateways, where a message can have the whole policy or a backup. */
+    public static final int MAX_STATE_BYTES = 152 << 20;
+
+    public static final int FRAGMENT_BYTES = 64 << 10;
     private static final int MAX_COPIED_BYTES = 1024;
     static final int FRAME_PREFIX_BYTES = 5;
     static final byte WHOLE = 0;

@@ -68,7 +68,9 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
         this.transport = transport;
         this.protocolCode = protocolCode;
         this.parser = parser;
-frames = new FrameDecoder(ByteBufAllocator.DEFAULT, protocolCode == LinkProtocol.DISPATCH_CODE ? Link.MAX_MESSAGE_BYTES : Link.MAX_STATE_BYTES);
+        frames = new FrameDecoder(
+                ByteBufAllocator.DEFAULT,
+                protocolCode == LinkProtocol.DISPATCH_CODE ? Link.MAX_MESSAGE_BYTES : Link.MAX_STATE_BYTES);
         this.peerRoles = peerRoles;
         this.listener = listener;
         linkLoop = transport.getLoop();

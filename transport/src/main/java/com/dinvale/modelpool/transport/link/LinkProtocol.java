@@ -28,7 +28,7 @@ public record LinkProtocol<C extends MessageLite, S extends MessageLite>(
         int code, Parser<C> clientParser, Parser<S> serverParser, Set<NodeRole> clientRoles, NodeRole serverRole) {
     static final int DISPATCH_CODE = 2;
 
-private static final int MAX_LINKS = 16_384;
+    private static final int MAX_LINKS = 16_384;
 
     public static LinkProtocol<NodeMessage, ControllerMessage> createControl() {
         return new LinkProtocol<>(
@@ -41,7 +41,11 @@ private static final int MAX_LINKS = 16_384;
 
     public static LinkProtocol<GatewayMessage, WorkerMessage> createDispatch() {
         return new LinkProtocol<>(
-                DISPATCH_CODE, GatewayMessage.parser(), WorkerMessage.parser(), Set.of(NodeRole.GATEWAY), NodeRole.WORKER);
+                DISPATCH_CODE,
+                GatewayMessage.parser(),
+                WorkerMessage.parser(),
+                Set.of(NodeRole.GATEWAY),
+                NodeRole.WORKER);
     }
 
     /** Accepts links on {@code address}, each with a new listener. */
