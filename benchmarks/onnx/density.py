@@ -12,6 +12,7 @@ models. Each has its own input, and every result is compared with ONNX Runtime's
     disk    The worker is killed and started again. First requests, one at a time, load from its cache.
     quiet   The worker is started again with memory for a fifth of the models. A critical model gets steady requests.
     churn   The same, beside a scan of the small models at --churn-rate, so that each request evicts and loads.
+    crash   200 requests/s by the Zipf law, while the largest model process is killed.
 
 CPU times are per request, by thread. Memory is the PSS of the worker and its processes. All nodes share the caller's CPUs.
 """
@@ -27,7 +28,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -46,7 +47,8 @@ CRITICAL_BODY = json.dumps({"inputs": [{"name": "input", "datatype": "BYTES", "s
 class Request:
     model: str
     body: str
-    expected: float | None
+    expected: float | None = None
+    file: Path | None = None
 
 
 def prepare_requests(directory: Path, count: int) -> list[Request]:
@@ -64,7 +66,7 @@ def prepare_requests(directory: Path, count: int) -> list[Request]:
         row = np.random.default_rng(index).random((1, FEATURE_COUNT), np.float32)
         tensor = {"name": "x", "datatype": "FP32", "shape": row.shape, "data": row.ravel().tolist()}
         expected = onnxruntime.InferenceSession(file, options).run(None, {"x": row})[0].item()
-        requests.append(Request(file.stem, json.dumps({"inputs": [tensor]}), expected))
+        requests.append(Request(file.stem, json.dumps({"inputs": [tensor]}), expected, file))
     return requests
 
 
@@ -144,12 +146,12 @@ def measure_phase(name: str, client: Client, pids_by_role: dict[str, int]) -> It
 
 
 def apply_models(cluster: Cluster, arguments: argparse.Namespace, requests: list[Request]) -> None:
-    files = [arguments.models / f"{request.model}.onnx" for request in requests]
-    models = []
+    files = sorted({request.file for request in requests if request.file})
+    digests: dict[Path, str] = {}
     for start in range(0, len(files), PUSH_BATCH_SIZE):
-        for file, digest in cluster.push_artifacts(*files[start : start + PUSH_BATCH_SIZE]).items():
-            model = {"name": file.stem, "runtime": "onnx", "approved_digests": [digest], "quota": {"rate": 10_000}}
-            models.append(model | {"standby_replicas": 0, "prefetch": False, "isolation": arguments.isolation})
+        digests |= cluster.push_artifacts(*files[start : start + PUSH_BATCH_SIZE])
+    fields = {"runtime": "onnx", "quota": {"rate": 10_000}, "prefetch": False, "isolation": arguments.isolation}
+    models = [fields | {"name": each.model, "approved_digests": [digests[each.file]]} for each in requests if each.file]
     artifact = cluster.directory / "critical"
     artifact.write_text('{"compute_ms": 5, "compute": "wait"}\n')
     critical = {"name": "critical", "priority": "critical", "deadline": "180ms", "quota": {"rate": 1000}}
@@ -161,6 +163,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("models", type=Path)
     parser.add_argument("--count", type=int, default=5000)
+    parser.add_argument("--copies", type=int, default=1, help="models for each file")
     parser.add_argument("--isolation", choices=["process", "shared"])
     parser.add_argument("--churn-rate", type=float, default=100)
     parser.add_argument("--seconds", type=float, default=10, help="of the phases quiet and churn")
@@ -168,9 +171,10 @@ def main() -> None:
     parser.add_argument("--installation", type=Path)
     arguments = parser.parse_args()
     arguments.models.mkdir(exist_ok=True)
-    requests = prepare_requests(arguments.models, arguments.count)
-    critical = Request("critical", CRITICAL_BODY, None)
-    options = ["--workers=1", "--worker-slots=4", "--worker-memory=64GiB", f"--worker-max-models={arguments.count + 1}"]
+    originals = prepare_requests(arguments.models, arguments.count)
+    requests = [replace(each, model=f"{each.model}-{copy}") for copy in range(arguments.copies) for each in originals]
+    critical = Request("critical", CRITICAL_BODY)
+    options = ["--workers=1", "--worker-slots=4", "--worker-memory=64GiB", f"--worker-max-models={len(requests) + 1 if arguments.isolation == "process" else 8}"]
     with start_cluster(arguments.installation, *options) as cluster, contextlib.ExitStack() as stack:
         apply_models(cluster, arguments, requests)
         client = Client(cluster.list_nodes("gateway")[0]["http"])
@@ -213,6 +217,10 @@ def main() -> None:
             critical_latencies = executor.submit(critical_client.send_all, steady, 4, CRITICAL_RATE)
             latencies += client.send_all(scan, 64, arguments.churn_rate)
         print(f"  critical: {format_latencies(critical_latencies.result())}, failed {dict(critical_client.failures)}")
+        with measure_phase("crash", client, pids) as latencies:
+            victim = max(psutil.Process(pids["worker"]).children(), key=lambda process: process.memory_info().rss)
+            threading.Timer(1, victim.kill).start()
+            latencies += client.send_all([requests[index] for index in indexes[:2000]], 64, 200)
 
 
 if __name__ == "__main__":
