@@ -143,6 +143,7 @@ public final class CpuIsolation {
     }
 
     private void addLoaderThread(int threadId, CpuRank rank) {
+        removeExitedLoaders();
         loaderThreadIds.add(threadId);
         setRank(threadId, rank);
         bindThread(threadId, loaderSlots);
@@ -154,9 +155,13 @@ public final class CpuIsolation {
 
     void setLoaderSlots(BitSet slots) {
         loaderSlots = slots;
-        // The id of a thread that has exited may belong to another process by now.
-        loaderThreadIds.removeIf(threadId -> !new File("/proc/self/task/" + threadId).exists());
+        removeExitedLoaders();
         loaderThreadIds.forEach(threadId -> bindThread(threadId, slots));
+    }
+
+    /** The id of a thread that has exited may belong to another process by now. */
+    private void removeExitedLoaders() {
+        loaderThreadIds.removeIf(threadId -> !new File("/proc/self/task/" + threadId).exists());
     }
 
     /** Returns false if the process keeps a lower priority than it should have. */
