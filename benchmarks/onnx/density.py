@@ -150,7 +150,8 @@ def apply_models(cluster: Cluster, arguments: argparse.Namespace, requests: list
     digests: dict[Path, str] = {}
     for start in range(0, len(files), PUSH_BATCH_SIZE):
         digests |= cluster.push_artifacts(*files[start : start + PUSH_BATCH_SIZE])
-    fields = {"runtime": "onnx", "quota": {"rate": 10_000}, "prefetch": False, "isolation": arguments.isolation}
+    fields = {"runtime": "onnx", "quota": {"rate": 10_000}, "isolation": arguments.isolation}
+    fields |= {"standby_replicas": 0, "prefetch": False}
     models = [fields | {"name": each.model, "approved_digests": [digests[each.file]]} for each in requests if each.file]
     artifact = cluster.directory / "critical"
     artifact.write_text('{"compute_ms": 5, "compute": "wait"}\n')
