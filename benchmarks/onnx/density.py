@@ -89,7 +89,7 @@ class Client:
         body = response.read()
         latency_ms = 1000 * (time.monotonic() - start_time)
         if response.status != 200:
-            self.failures[response.getheader("modelpool-reason", str(response.status))] += 1
+            self.failures[re.sub(r"\d+", "N", body.decode())] += 1
         elif request.expected is not None and abs(json.loads(body)["outputs"][0]["data"][0] - request.expected) > 1e-4:
             raise AssertionError(f"{request.model} returned {body!r}; expected {request.expected}")
         return latency_ms
