@@ -71,7 +71,7 @@ final class ArtifactCache implements Closeable {
                 continue;
             }
             String hex = name.substring(0, 64);
-            if (name.endsWith(".partial")
+            if (name.endsWith(CacheEntry.PARTIAL_SUFFIX)
                     || !timesByFile.containsKey(directory.resolve(hex))
                     || !timesByFile.containsKey(directory.resolve(hex + CacheEntry.MANIFEST_SUFFIX))) {
                 Files.deleteIfExists(file);
@@ -163,6 +163,9 @@ final class ArtifactCache implements Closeable {
     void markUsed(CacheEntry entry) {
         setEvictable(entry, !inUse.test(entry.getDigest()));
         entry.touchFile();
+        if (unusedEntries.contains(entry)) {
+            entry.forgetManifest();
+        }
     }
 
     void removeEntry(CacheEntry entry) {

@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
  */
 final class CacheEntry {
     static final String MANIFEST_SUFFIX = ".manifest";
+    static final String PARTIAL_SUFFIX = ".partial";
+    private static final ChunkListener NO_LISTENER = (approved, index, data) -> {};
     private static final Logger LOG = LoggerFactory.getLogger(CacheEntry.class);
 
     /** Follows the content of an entry. */
@@ -50,15 +52,15 @@ final class CacheEntry {
 
     private final String digest;
     private final long sizeBytes;
-    private final Path file;
-    private final Path partialFile;
-    private final Path manifestFile;
-    private final BitSet writtenChunks = new BitSet();
+    /** The paths are not kept, because a cache may have 200,000 entries. */
+    private final Path directory;
+
+    private final BitSet writtenChunks = new BitSet(0);
     private final List<Subscriber> subscribers = new ArrayList<>();
     private @Nullable ChunkManifest manifest;
     private @Nullable ChunkWriter writer;
     private @Nullable UnnamedFile unnamedFile;
-    private ChunkListener chunkListener = (approved, index, data) -> {};
+    private ChunkListener chunkListener = NO_LISTENER;
     private boolean complete;
     private boolean damaged;
     private boolean prefetched;
@@ -67,9 +69,11 @@ final class CacheEntry {
         this.digest = digest;
         this.sizeBytes = sizeBytes;
         this.complete = complete;
-        file = directory.resolve(Digests.getHex(digest));
-        partialFile = Path.of(file + ".partial");
-        manifestFile = Path.of(file + MANIFEST_SUFFIX);
+        this.directory = directory;
+    }
+
+    private Path resolvePath(String suffix) {
+        return directory.resolve(Digests.getHex(digest) + suffix);
     }
 
     String getDigest() {
@@ -81,11 +85,11 @@ final class CacheEntry {
     }
 
     Path getFile() {
-        return complete ? file : unnamedFile != null ? unnamedFile.getPath() : partialFile;
+        return complete ? resolvePath("") : unnamedFile != null ? unnamedFile.getPath() : resolvePath(PARTIAL_SUFFIX);
     }
 
     Path getDirectory() {
-        return Objects.requireNonNull(file.getParent());
+        return directory;
     }
 
     /** Returns whether only the fetch can write to the file. */
@@ -130,7 +134,7 @@ final class CacheEntry {
     ChunkManifest findManifest() throws IOException {
         if (manifest == null && complete) {
             try {
-                manifest = new ChunkManifest(Files.readAllBytes(manifestFile));
+                manifest = new ChunkManifest(Files.readAllBytes(resolvePath(MANIFEST_SUFFIX)));
             } catch (OperationFailedException e) {
                 throw new IOException(e.getMessage(), e);
             }
@@ -154,7 +158,7 @@ final class CacheEntry {
         closeUnnamedFile();
         unnamedFile = sizeBytes >= MappedFile.MIN_BYTES ? UnnamedFile.tryCreate(getDirectory(), sizeBytes) : null;
         writer = new ChunkWriter(
-                unnamedFile != null ? unnamedFile.getPath() : Files.createFile(partialFile), approved, prefaulter);
+                unnamedFile != null ? unnamedFile.getPath() : Files.createFile(resolvePath(PARTIAL_SUFFIX)), approved, prefaulter);
         manifest = approved;
         List.copyOf(subscribers).forEach(subscriber -> subscriber.onManifest(approved));
     }
@@ -170,14 +174,14 @@ final class CacheEntry {
         writer.writeChunk(index, data.nioBuffer());
         chunkListener.onChunk(manifest, index, data);
         if (!writtenChunks.get(index) && writtenChunks.cardinality() + 1 == manifest.getChunkCount()) {
-            Files.write(manifestFile, manifest.copyEncoded());
+            Files.write(resolvePath(MANIFEST_SUFFIX), manifest.copyEncoded());
             closeWriter();
             chunkListener.onFileWritten();
             if (unnamedFile != null) {
-                unnamedFile.linkTo(file);
+                unnamedFile.linkTo(resolvePath(""));
                 closeUnnamedFile();
             } else {
-                Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+                Files.move(resolvePath(PARTIAL_SUFFIX), resolvePath(""), StandardCopyOption.ATOMIC_MOVE);
             }
             complete = true;
         }
@@ -203,12 +207,20 @@ final class CacheEntry {
         }
     }
 
+    /** Frees the memory that only a load or a peer needs. */
+    void forgetManifest() {
+        if (complete && subscribers.isEmpty()) {
+            manifest = null;
+            chunkListener = NO_LISTENER;
+        }
+    }
+
     /** Records the time of use, so that the order of eviction survives a restart. */
     void touchFile() {
         try {
-            Files.setLastModifiedTime(file, FileTime.from(Instant.now()));
+            Files.setLastModifiedTime(resolvePath(""), FileTime.from(Instant.now()));
         } catch (IOException e) {
-            LOG.debug("cannot set the modification time of {}", file, e);
+            LOG.debug("cannot set the modification time of {}", digest, e);
         }
     }
 
@@ -226,7 +238,7 @@ final class CacheEntry {
         closeUnnamedFile();
         try {
             closeWriter();
-            for (Path path : List.of(file, partialFile, manifestFile)) {
+            for (Path path : List.of(resolvePath(""), resolvePath(PARTIAL_SUFFIX), resolvePath(MANIFEST_SUFFIX))) {
                 Files.deleteIfExists(path);
             }
         } catch (IOException e) {

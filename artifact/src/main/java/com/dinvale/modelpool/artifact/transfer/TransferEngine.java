@@ -286,8 +286,8 @@ public final class TransferEngine {
     /** The leases on one digest, and their images. */
     private final class Demand {
         private final ApprovedArtifact artifact;
-        private final List<CompletableFuture<Path>> leases = new ArrayList<>();
-        private final IdentityHashMap<CompletableFuture<VerifiedImage>, ImageLoad> images = new IdentityHashMap<>();
+        private final List<CompletableFuture<Path>> leases = new ArrayList<>(1);
+        private final IdentityHashMap<CompletableFuture<VerifiedImage>, ImageLoad> images = new IdentityHashMap<>(1);
         private FetchPriority priority = FetchPriority.STANDARD;
         private @Nullable Fetch fetch;
 

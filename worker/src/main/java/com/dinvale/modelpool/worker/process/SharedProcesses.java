@@ -25,8 +25,8 @@ final class SharedProcesses implements LoadReservations.Reclaimable {
     /** Those that have failed too, until they have exited. */
     private final List<SharedProcess> processes = new ArrayList<>();
 
-    /** The replicas that wait for their artifact, and so belong to no process yet. */
-    final Set<SharedReplica> fetchingReplicas = new LinkedHashSet<>();
+    /** From the grant of their memory. They belong to no process until their artifact is verified. */
+    final Set<SharedReplica> unreadyReplicas = new LinkedHashSet<>();
 
     SharedProcesses(ProcessContext context, SpareProcesses spares, LongSupplier launchIds) {
         this.context = context;
@@ -66,7 +66,7 @@ final class SharedProcesses implements LoadReservations.Reclaimable {
 
     /** {@code elapsedNanos} is the time since the previous check, without pauses of the worker. */
     void checkHealth(long elapsedNanos) {
-        List.copyOf(fetchingReplicas).forEach(replica -> replica.checkFetch(elapsedNanos));
+        List.copyOf(unreadyReplicas).forEach(replica -> replica.checkLoad(elapsedNanos));
         listProcesses().forEach(process -> process.checkHealth(elapsedNanos));
     }
 
@@ -74,7 +74,7 @@ final class SharedProcesses implements LoadReservations.Reclaimable {
     public boolean releaseMemory() {
         // A fetching replica has started its process in advance.
         List<SharedProcess> unused = processes.stream()
-                .filter(process -> process.isEmpty() && fetchingReplicas.isEmpty())
+                .filter(process -> process.isEmpty() && unreadyReplicas.isEmpty())
                 .toList();
         unused.forEach(SharedProcess::stopProcess);
         return !unused.isEmpty();

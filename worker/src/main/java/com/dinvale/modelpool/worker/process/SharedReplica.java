@@ -104,12 +104,17 @@ final class SharedReplica implements HostedInstance, LoadReservations.Load {
                             ReplicaMemory.describeLoadLimit(grantedBytes, getLoadPeakBytes())));
             return;
         }
-        processes.fetchingReplicas.add(this);
+        processes.unreadyReplicas.add(this);
         SharedProcess _ = processes.getProcess(initialModel);
         image.loadImage().whenCompleteAsync(this::onImageLoaded, context.loop());
     }
 
-    void checkFetch(long elapsedNanos) {
+    /** Most loads end before a tick, and are spared the report of the state in between. */
+    void checkLoad(long elapsedNanos) {
+        if (artifact != null) {
+            events.onLoading();
+            return;
+        }
         String failure = fetchWatchdog.checkProgress(elapsedNanos);
         if (failure != null) {
             reportFailure(ReplicaFailure.Kind.FETCH_FAILED, failure);
@@ -124,8 +129,6 @@ final class SharedReplica implements HostedInstance, LoadReservations.Load {
             handOverNanos = context.loop().getNanos();
             process = processes.getProcess(initialModel);
             process.addReplica(this);
-            processes.fetchingReplicas.remove(this);
-            events.onLoading();
         }
     }
 
@@ -188,6 +191,7 @@ final class SharedReplica implements HostedInstance, LoadReservations.Load {
 
     private void reportReady(ModelSignature signature, long warmUpNanos) {
         if (!stopped) {
+            processes.unreadyReplicas.remove(this);
             reportPeak(0);
             events.onReady(signature, warmUpNanos);
         }
@@ -275,7 +279,7 @@ final class SharedReplica implements HostedInstance, LoadReservations.Load {
             return;
         }
         stopped = true;
-        processes.fetchingReplicas.remove(this);
+        processes.unreadyReplicas.remove(this);
         if (process != null) {
             process.removeReplica(this, served);
         }
