@@ -65,12 +65,12 @@ final class WorkerTraining {
     }
 
     private void runSurge() {
-        List<String> digests = cluster.pushFiles(Stream.of(1, 100, 2, 3)
-                .map(millis -> new SyntheticArtifact(millis, 0, "wait", "training", 4 << 20)
+        List<String> digests = cluster.pushFiles(Stream.of(1, 100, 2, 3, 4)
+                .map(millis -> new SyntheticArtifact(millis, 0, "wait", "training", millis == 4 ? 1 << 10 : 4 << 20)
                         .writeTo(directory.resolve("model-" + millis)))
                 .toList());
         applyPool(digests, 0);
-        Stream.of("bulk", "standard").forEach(this::waitForResult);
+        Stream.of("bulk", "standard", "shared").forEach(this::waitForResult);
         IntStream.range(0, REQUEST_COUNT).forEach(_ -> waitForResult("critical"));
         for (int burst = 0; burst < BURST_COUNT; burst++) {
             // Requests queue, preempt one another, and are refused.
@@ -94,8 +94,10 @@ final class WorkerTraining {
                "quota": {"rate": 100000}, "reserve": {"slots": 0.5, "replicas": 2}},
               {"name": "standard", "approved_digests": ["%s"], "deadline": "5s", "quota": {"rate": 100000},
                "standby_replicas": 2},
+              {"name": "shared", "approved_digests": ["%s"], "deadline": "5s", "quota": {"rate": 100000},
+               "standby_replicas": 2, "isolation": "shared"},
               {"name": "late", "approved_digests": ["%s"], "deadline": "5s", "quota": {"rate": 100000},
-               "standby_replicas": 0, "reserve": {"replicas": %d}}]}""".formatted(digests.get(0), digests.get(1), digests.get(2), digests.get(3), lateReplicaCount);
+               "standby_replicas": 0, "reserve": {"replicas": %d}}]}""".formatted(digests.get(0), digests.get(1), digests.get(2), digests.get(4), digests.get(3), lateReplicaCount);
         cluster.getAdminClient().sendRequest("PUT", "/v1/pool", pool).requireSuccess();
     }
 
