@@ -175,7 +175,12 @@ def main() -> None:
     originals = prepare_requests(arguments.models, arguments.count)
     requests = [replace(each, model=f"{each.model}-{copy}") for copy in range(arguments.copies) for each in originals]
     critical = Request("critical", CRITICAL_BODY)
-    options = ["--workers=1", "--worker-slots=4", "--worker-memory=64GiB", f"--worker-max-models={len(requests) + 1 if arguments.isolation == "process" else 8}"]
+    options = [
+        "--workers=1",
+        "--worker-slots=4",
+        "--worker-memory=64GiB",
+        f"--worker-max-models={len(requests) + 1 if arguments.isolation == 'process' else 8}",
+    ]
     with start_cluster(arguments.installation, *options) as cluster, contextlib.ExitStack() as stack:
         apply_models(cluster, arguments, requests)
         client = Client(cluster.list_nodes("gateway")[0]["http"])

@@ -39,6 +39,9 @@ public final class ModelMain {
         ModelMain process = new ModelMain(ModelRuntime.parseName(arguments[0]), Long.parseLong(arguments[1]));
         process.runtime.initializeRuntime();
         if (arguments.length > 4) {
+            if (process.runtime == ModelRuntime.ONNX) {
+                SpareWarmUp.runOnnxLoads(process.launchId);
+            }
             SpareWarmUp.runRequests(
                     process.launchId, (socketName, trial) -> process.serveRequests(socketName, 0, _ -> trial));
         }

@@ -2,8 +2,10 @@ package com.dinvale.modelpool.runtime;
 
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
+import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -11,6 +13,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -25,7 +28,27 @@ final class SpareWarmUp {
     private static final String HEADER = "{\"compute_ms\": 0.3, \"compute\": \"wait\"}\n";
     private static final int BUFFER_BYTES = 4096;
 
+    /** A graph with one Relu of one float. */
+    private static final String ONNX_MODEL =
+            "08093a330a0c0a0178120179220452656c751201675a0f0a0178120a0a08080112040a020801620f0a0179120a0a08080112040a02080142040a001011";
+
+    private static final int LOAD_COUNT = 300;
+
     private SpareWarmUp() {}
+
+    /** The first session initializes ONNX Runtime's tables, and a shared process runs this code for each of its models. */
+    static void runOnnxLoads(long launchId) throws IOException {
+        Path artifact =
+                Files.write(Path.of(launchId + ".warm-up"), HexFormat.of().parseHex(ONNX_MODEL));
+        int threadId = ThreadIds.getCurrent();
+        for (int count = 0; count < LOAD_COUNT; count++) {
+            Model model = OnnxModel.loadShared(artifact, (_, _, _) -> RequestMemory.UNLIMITED);
+            long _ = new BatchRunner(model, null).warmUp(threadId);
+            model.getSignature().writeTo(new DataOutputStream(OutputStream.nullOutputStream()));
+            model.unloadModel();
+        }
+        Files.delete(artifact);
+    }
 
     /** {@code server} serves the requests from a socket with a runner, and returns when that is closed. */
     static void runRequests(long launchId, BiConsumer<String, BatchRunner> server) throws IOException {

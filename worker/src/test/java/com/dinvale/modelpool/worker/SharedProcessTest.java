@@ -118,6 +118,19 @@ class SharedProcessTest {
     }
 
     @Test
+    void sharedProcessTakesTheSpareAndNeedsNoFurtherOne() throws IOException {
+        ModelPolicy.Builder model = createOnnx(OnnxModels.writeSquare(directory.resolve("square")));
+        ProcessHandle spare = worker.startSpare(model);
+        worker.loadModel(model);
+        worker.runOnLoop(processes -> processes.keepSpare(model.build()));
+
+        assertThat(worker.sendRequest("square", createShape(10)).join().outputs())
+                .hasSize(1);
+        assertThat(worker.listProcesses()).containsExactly(spare);
+        assertThat(worker.hasSpares()).isFalse();
+    }
+
+    @Test
     void evictionFreesTheMemoryAndAFailedLoadHarmsNoOtherModel() throws IOException {
         worker.loadModel(createSynthetic("small", "wait", 0));
         ProcessHandle process = worker.listProcesses().getFirst();

@@ -16,7 +16,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,7 +157,9 @@ final class CacheEntry {
         closeUnnamedFile();
         unnamedFile = sizeBytes >= MappedFile.MIN_BYTES ? UnnamedFile.tryCreate(getDirectory(), sizeBytes) : null;
         writer = new ChunkWriter(
-                unnamedFile != null ? unnamedFile.getPath() : Files.createFile(resolvePath(PARTIAL_SUFFIX)), approved, prefaulter);
+                unnamedFile != null ? unnamedFile.getPath() : Files.createFile(resolvePath(PARTIAL_SUFFIX)),
+                approved,
+                prefaulter);
         manifest = approved;
         List.copyOf(subscribers).forEach(subscriber -> subscriber.onManifest(approved));
     }

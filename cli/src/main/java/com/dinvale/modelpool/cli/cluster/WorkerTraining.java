@@ -97,7 +97,8 @@ final class WorkerTraining {
               {"name": "shared", "approved_digests": ["%s"], "deadline": "5s", "quota": {"rate": 100000},
                "standby_replicas": 2, "isolation": "shared"},
               {"name": "late", "approved_digests": ["%s"], "deadline": "5s", "quota": {"rate": 100000},
-               "standby_replicas": 0, "reserve": {"replicas": %d}}]}""".formatted(digests.get(0), digests.get(1), digests.get(2), digests.get(4), digests.get(3), lateReplicaCount);
+               "standby_replicas": 0, "reserve": {"replicas": %d}}]}""".formatted(
+                digests.get(0), digests.get(1), digests.get(2), digests.get(4), digests.get(3), lateReplicaCount);
         cluster.getAdminClient().sendRequest("PUT", "/v1/pool", pool).requireSuccess();
     }
 

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.worker.process;
 import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.PauseAwareClock;
+import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -135,9 +136,13 @@ public final class ModelProcesses implements AutoCloseable {
         loop.scheduleRepeating(ResidentImageMemory.UPDATE_PERIOD_NANOS, memory::updateLimit);
     }
 
-    /** Keeps a spare process for {@code model}, and for the others of its kind. */
+    /** Keeps a spare process for {@code model}, and for the others of its kind, unless it would join a running shared process. */
     public void keepSpare(ModelPolicy model) {
-        spares.expectModel(model);
+        if (!ProcessSharing.mayShare(model)) {
+            spares.expectModel(model, false);
+        } else if (!shared.hasProcess(model)) {
+            spares.expectModel(model, true);
+        }
     }
 
     /** Returns whether each kind of model that {@link #keepSpare} was given has a ready spare process. */

@@ -34,6 +34,11 @@ final class SharedProcesses implements LoadReservations.Reclaimable {
         this.launchIds = launchIds;
     }
 
+    boolean hasProcess(ModelPolicy model) {
+        SharedProcess process = processesByKey.get(new Key(ProcessKind.of(model), model.getPriority()));
+        return process != null && !process.isStopped();
+    }
+
     /** Returns the process for {@code model}, which may still be starting. */
     SharedProcess getProcess(ModelPolicy model) {
         Key key = new Key(ProcessKind.of(model), model.getPriority());

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,9 @@ final class SpareProcesses implements LoadReservations.Reclaimable {
     private final LongSupplier launchIds;
     private final BooleanSupplier loading;
     private final Set<ProcessKind> expectedKinds = new LinkedHashSet<>();
+    /** The expected kinds of which only shared models are known. They need one process, and no replacement for it. */
+    private final Set<ProcessKind> sharedKinds = new HashSet<>();
+
     private final Map<ProcessKind, SpareProcess> sparesByKind = new HashMap<>();
     private Runnable readyListener = () -> {};
     private int machineWorkerCount = 1;
@@ -79,14 +83,22 @@ final class SpareProcesses implements LoadReservations.Reclaimable {
                                 && !spare.getChild().isKilled());
     }
 
-    void expectModel(ModelPolicy model) {
-        expectedKinds.add(ProcessKind.of(model));
+    void expectModel(ModelPolicy model, boolean shared) {
+        ProcessKind kind = ProcessKind.of(model);
+        if (expectedKinds.add(kind) && shared) {
+            sharedKinds.add(kind);
+        } else if (!shared) {
+            sharedKinds.remove(kind);
+        }
     }
 
     /** A spare has the priority of a load, from which a critical model's process must be able to rise. */
     @Nullable
     SpareProcess takeSpare(ModelPolicy model) {
         ProcessKind kind = ProcessKind.of(model);
+        if (sharedKinds.remove(kind)) {
+            expectedKinds.remove(kind);
+        }
         SpareProcess spare = sparesByKind.get(kind);
         if (spare == null
                 || (model.getPriority() == Priority.CRITICAL
