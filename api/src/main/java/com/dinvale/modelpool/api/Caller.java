@@ -15,6 +15,11 @@ public record Caller(String keyName, String keyTenant, String tenant, boolean bu
 
     private static final int MAX_TENANT_LENGTH = 128;
 
+    /** Returns this caller for a request that gives way to the model's others. */
+    public Caller lowerPriority() {
+        return new Caller(keyName, keyTenant, tenant, true);
+    }
+
     /** Returns {@code name}, or throws {@link InvalidInputException}, whose message names {@code field}. */
     public static String validateTenant(String field, CharSequence name) {
         if (name.isEmpty() || name.length() > MAX_TENANT_LENGTH) {

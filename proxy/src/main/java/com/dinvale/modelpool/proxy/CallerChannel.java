@@ -1,5 +1,8 @@
 package com.dinvale.modelpool.proxy;
 
+import com.dinvale.modelpool.client.routing.WireHeaders;
+import com.dinvale.modelpool.transport.http.InferenceStream;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.client.routing.GatewayResponse;
 import com.dinvale.modelpool.http2.Http2Endpoint;
@@ -75,6 +78,13 @@ final class CallerChannel implements HttpService {
         Http2ServerConnection http2 = stream.getConnection();
         if (http2.getStreamCount() > GUARANTEED_STREAMS && http2.countServerStreams() > MAX_TOTAL_STREAMS) {
             stream.refuseStream();
+            return;
+        }
+        if (headers.grpc && headers.path.equals(InferenceStream.PATH)) {
+            Http2Headers fields = new DefaultHttp2Headers(false).add(headers.source).path(CallHeaders.GRPC_INFER_PATH);
+            fields.remove(WireHeaders.TIMEOUT);
+            CallHeaders callHeaders = new CallHeaders(fields, null);
+            InferenceStream.startStream(stream, message -> new OpenRequest(this, message).start(callHeaders), http2::needsIdleConnection);
             return;
         }
         boolean single = headers.grpcInference || !headers.grpc;

@@ -23,6 +23,7 @@ final class BatchMember implements Model.OutputSink {
     private final long stopNanos;
     private @Nullable TensorBatch request;
     private @Nullable Throwable error;
+    private Classifier classifier = Classifier.WITHOUT_LABELS;
 
     /** Null during the first run. */
     private @Nullable List<Long> checksums;
@@ -40,7 +41,8 @@ final class BatchMember implements Model.OutputSink {
     }
 
     /** Precedes each run. Returns false, and sets the error, if the inputs do not match {@code signature}. */
-    boolean decodeRequest(Signature signature, boolean acceptsAny) {
+    boolean decodeRequest(Signature signature, boolean acceptsAny, Classifier modelClassifier) {
+classifier = modelClassifier;
         if (request != null && checksums == null) {
             checksums = new ArrayList<>();
         }
@@ -94,7 +96,8 @@ final class BatchMember implements Model.OutputSink {
             if (checksums != null) {
                 checksums.add(computeChecksum(outputs));
             }
-            sink.writeOutputs(outputs, parameterRecords);
+            ByteBuffer requested = getRequest().parameterRecords();
+sink.writeOutputs(requested.hasRemaining() ? classifier.classifyOutputs(outputs, requested) : outputs, parameterRecords);
             error = null;
         } catch (RuntimeException | OutOfMemoryError e) {
             error = e;

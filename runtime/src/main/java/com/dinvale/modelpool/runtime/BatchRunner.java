@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.runtime;
 
+import java.io.IOException;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
@@ -17,8 +18,10 @@ final class BatchRunner {
     private final Model model;
     private final @Nullable UnpackedArchive archive;
     private final BatchJoiner joiner;
+    private final Classifier classifier;
 
-    BatchRunner(Model model, @Nullable UnpackedArchive archive) {
+    BatchRunner(Model model, @Nullable UnpackedArchive archive) throws IOException {
+classifier = archive == null ? Classifier.WITHOUT_LABELS : Classifier.readLabels(archive.getDirectory(), model.getSignature().listOutputNames());
         this.model = model;
         this.archive = archive;
         joiner = new BatchJoiner(model);
@@ -51,7 +54,7 @@ final class BatchRunner {
     private void runOnce(List<BatchMember> members, boolean joins, RequestControl control) {
         List<BatchMember> valid = new ArrayList<>(members.size());
         for (int index = 0; index < members.size(); index++) {
-            if (members.get(index).decodeRequest(model.getSignature(), model.checksOwnInputs())) {
+            if (members.get(index).decodeRequest(model.getSignature(), model.checksOwnInputs(), classifier)) {
                 valid.add(members.get(index));
             }
         }

@@ -18,6 +18,8 @@ public enum ModelFormat {
     /** The file that has the {@code config.pbtxt} of a {@link #TRITON} model as JSON. */
     public static final String TRITON_CONFIG_NAME = "triton_config.json";
 
+    public static final String LABEL_DIRECTORY = "labels";
+
     private final String runtime;
     private final String description;
 
@@ -28,7 +30,7 @@ public enum ModelFormat {
 
     /** Returns the name, from the top of an archive, of the file that has one label per line for the classes of an output. */
     public static String formatLabelsName(String outputName) {
-        return "labels/" + outputName.replace('/', '_') + ".txt";
+        return LABEL_DIRECTORY + "/" + outputName.replace('/', '_') + ".txt";
     }
 
     /** Returns the value of {@code runtime} in the pool file. */

@@ -20,6 +20,9 @@ public record Parameter(Scope scope, String tensorName, String key, Object value
     /** The key under which a program gets the caller's {@code id}. */
     public static final String REQUEST_ID = "modelpool_request_id";
 
+    /** On a requested output: the number of best classes that it returns in place of its scores. */
+    public static final String CLASSIFICATION = "classification";
+
     /** These describe the encoding of one message, so each hop writes its own. */
     public static final Set<String> ENCODING_KEYS = Set.of("binary_data", "binary_data_output", "binary_data_size");
 

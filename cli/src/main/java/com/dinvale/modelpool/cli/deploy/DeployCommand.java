@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.deploy;
 
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.format.FormatDetector;
 import com.dinvale.modelpool.api.format.Inspection;
@@ -53,9 +54,24 @@ public final class DeployCommand extends DeploymentCommand {
     @Nullable
     Integer maxBatchSize;
 
+    @Option(names = "--threads", paramLabel = "N", description = "The slots that one request uses.")
+    @Nullable
+    Integer threadCount;
+
+    @Override
+    ModelPolicy.Builder applyOptions(ModelPolicy.Builder model) {
+        if (maxBatchSize != null) {
+            model.setMaxBatchSize(maxBatchSize);
+        }
+        return threadCount == null ? model : model.setThreads(threadCount);
+    }
+
     @Override
     protected void runCommand(AdminClient client) {
         checkName(name);
+        if ((maxBatchSize != null && maxBatchSize < 0) || (threadCount != null && threadCount < 1)) {
+            throw new InvalidInputException("--max-batch-size must be at least 0, and --threads at least 1");
+        }
         if (label != null) {
             ModelVersions.checkLabel("--label is", label);
         }
@@ -87,7 +103,7 @@ public final class DeployCommand extends DeploymentCommand {
             return new Deployment(
                     name,
                     versions,
-                    maxBatchSize != null ? maxBatchSize : model.maxBatchSize(),
+                    model.maxBatchSize(),
                     model.environment(),
                     model.notes());
         }
@@ -116,7 +132,7 @@ public final class DeployCommand extends DeploymentCommand {
         return new Deployment(
                 name,
                 List.of(version),
-                maxBatchSize,
+ null,
                 null,
                 skipped.isEmpty() ? List.of() : List.of("left out " + String.join(", ", skipped)));
     }

@@ -279,6 +279,11 @@ abstract class DeploymentCommand extends EditCommand {
             model.setReserveReplicas(replicaCount);
         }
         Integer maxBatchSize = deployment.maxBatchSize();
-        return (maxBatchSize == null ? model : model.setMaxBatchSize(maxBatchSize)).build();
+        return applyOptions(maxBatchSize == null ? model : model.setMaxBatchSize(maxBatchSize)).build();
+    }
+
+    /** Applies the options that only one command has. */
+    ModelPolicy.Builder applyOptions(ModelPolicy.Builder model) {
+        return model;
     }
 }

@@ -17,6 +17,18 @@ public final class ReplyCounts {
             new AtomicLongArray(ModelStatistics.LATENCY_BUCKET_SECONDS.size() + 1);
     private final AtomicLong latencySumNanos = new AtomicLong();
 
+    /** The replies without their reasons and latency buckets. */
+    public record Totals(long resultCount, long latencyNanos, long failureCount) {
+        public static final Totals NONE = new Totals(0, 0, 0);
+    }
+
+    /** Returns {@code earlier} plus these counts. */
+    public Totals addTo(Totals earlier) {
+        long resultCount = Arrays.stream(copyLatencyCounts()).sum();
+        long failureCount = Arrays.stream(Reason.values()).mapToLong(this::getFailureCount).sum();
+        return new Totals(earlier.resultCount + resultCount, earlier.latencyNanos + getLatencySumNanos(), earlier.failureCount + failureCount);
+    }
+
     public void recordFailure(Reason reason) {
         failureCounts.incrementAndGet(reason.ordinal());
     }

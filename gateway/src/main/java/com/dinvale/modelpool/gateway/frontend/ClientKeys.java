@@ -2,6 +2,7 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.List;
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.Failure;
@@ -90,6 +91,12 @@ final class ClientKeys {
                 keyTenant,
                 Objects.requireNonNullElse(headers.tenant(), keyTenant),
                 headers.bulk());
+    }
+
+    /** Returns the names and patterns of the models that {@code key}, which {@link #checkAccess} has accepted, may use. */
+    List<String> listModelPatterns(PolicySnapshot policy, @Nullable String key) {
+        ClientKey grant = key == null || mode == KeyMode.IGNORED ? null : findGrant(policy, key);
+        return grant == null ? List.of("*") : grant.getModelsList();
     }
 
     private @Nullable ClientKey findGrant(PolicySnapshot policy, RequestHeaders headers) {

@@ -319,6 +319,9 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
             return;
         }
         phase = Phase.AWAITING_ADMISSION;
+        if (backendCall == null && codec.hasLowPriority()) {
+            caller = caller.lowerPriority();
+        }
         if (backendCall != null) {
             backendCall.limitTimeout(getTimeoutNanos());
             decodeIfAdmitted();

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import com.dinvale.modelpool.transport.http.InferenceStream;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
@@ -189,6 +190,14 @@ final class FrontendService implements HttpService {
         }
         if (INFER_PATH.equals(path)) {
             exchange.setListener(new GrpcCall(client, exchange, headers, encoding));
+            return;
+        }
+        if (InferenceStream.PATH.equals(path)) {
+            RequestHeaders callHeaders = headers.removeTimeout();
+            InferenceStream.startStream(
+                    exchange,
+                    message -> message.setListener(new GrpcCall(client, message, callHeaders, encoding)),
+                    () -> state.draining);
             return;
         }
         GrpcMethod method = GrpcMethod.findByPath(path.toString());

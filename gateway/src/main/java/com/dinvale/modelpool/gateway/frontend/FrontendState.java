@@ -38,6 +38,10 @@ final class FrontendState {
         final UploadPermits uploadPermits = new UploadPermits();
         final ReplyCounts replyCounts = new ReplyCounts();
 
+        /** What scrapes have taken from {@link #replyCounts}. Guarded by the account. */
+        ReplyCounts.Totals takenReplies = ReplyCounts.Totals.NONE;
+
+
         /** When a reservation last failed; 0 if none has. */
         volatile long exhaustedNanos;
 

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import static com.dinvale.modelpool.gateway.frontend.GrpcHeaders.PREFIX_BYTES;
 
+import com.dinvale.modelpool.transport.http.ServerExchange;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.RequestTrace;
@@ -12,15 +13,13 @@ import io.netty.buffer.ByteBuf;
 
 /** A {@code ModelInfer} call: one length-prefixed message, split over DATA frames in any way. */
 final class GrpcCall extends ExchangeCall {
-    private final Http2Exchange stream;
     private final Compression encoding;
     private int prefixByteCount;
     private long prefix;
     private long remainingBytes;
 
-    GrpcCall(ClientConnection client, Http2Exchange stream, RequestHeaders headers, Compression encoding) {
-        super(client, stream, new GrpcCodec(), headers);
-        this.stream = stream;
+    GrpcCall(ClientConnection client, ServerExchange exchange, RequestHeaders headers, Compression encoding) {
+        super(client, exchange, new GrpcCodec(), headers);
         this.encoding = encoding;
     }
 
@@ -53,7 +52,9 @@ final class GrpcCall extends ExchangeCall {
                     Reason.BAD_REQUEST,
                     "the message's compression flag is " + flag + ", but grpc-encoding is " + encoding);
         } else {
-            stream.setBodyBytes(PREFIX_BYTES + remainingBytes);
+            if (exchange instanceof Http2Exchange stream) {
+stream.setBodyBytes(PREFIX_BYTES + remainingBytes);
+}
             startBody(remainingBytes, flag == 1 ? encoding : Compression.IDENTITY);
         }
     }
@@ -66,11 +67,11 @@ final class GrpcCall extends ExchangeCall {
     @Override
     void writeResult(ByteBuf reply) {
         reply.setByte(0, 0).setInt(1, reply.writerIndex() - PREFIX_BYTES);
-        stream.writeReply(GrpcHeaders.RESPONSE, reply, GrpcHeaders.SUCCESS);
+        exchange.writeReply(GrpcHeaders.RESPONSE, reply, GrpcHeaders.SUCCESS);
     }
 
     @Override
     void writeFailure(Failure failure, RequestTrace trace) {
-        client.getLoop().grpcHeaders.writeFailure(stream, failure, trace);
+        client.getLoop().grpcHeaders.writeFailure(exchange, failure, trace);
     }
 }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import com.dinvale.modelpool.transport.http.ServerExchange;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.Outcome;
@@ -59,8 +60,9 @@ final class GrpcHeaders {
                 AsciiString.of(HeaderValues.encodeText(message)));
     }
 
-    void writeFailure(Http2Exchange stream, Failure failure, RequestTrace trace) {
-        stream.writeReply(createFailure(failure, trace, stream.isHeadersSent()), Unpooled.EMPTY_BUFFER, null);
+    void writeFailure(ServerExchange exchange, Failure failure, RequestTrace trace) {
+        boolean headersSent = exchange instanceof Http2Exchange stream && stream.isHeadersSent();
+exchange.writeReply(createFailure(failure, trace, headersSent), Unpooled.EMPTY_BUFFER, null);
     }
 
     /** Creates trailers; if {@code headersSent} is false, they also have the fields of the response headers. */

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import com.dinvale.modelpool.api.proto.inference.RepositoryIndexRequest;
+import com.dinvale.modelpool.api.proto.inference.ModelStatisticsRequest;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.health.HealthCheckRequest;
@@ -24,6 +26,9 @@ enum GrpcMethod {
     MODEL_READY,
     MODEL_METADATA,
     MODEL_CONFIG,
+    MODEL_STATISTICS,
+    REPOSITORY_INDEX,
+    REPOSITORY_CONTROL,
     HEALTH_CHECK,
     HEALTH_WATCH,
     REFLECTION;
@@ -46,6 +51,9 @@ enum GrpcMethod {
             case SERVICE_PATH + "ModelReady" -> MODEL_READY;
             case SERVICE_PATH + "ModelMetadata" -> MODEL_METADATA;
             case SERVICE_PATH + "ModelConfig" -> MODEL_CONFIG;
+            case SERVICE_PATH + "ModelStatistics" -> MODEL_STATISTICS;
+            case SERVICE_PATH + "RepositoryIndex" -> REPOSITORY_INDEX;
+            case SERVICE_PATH + "RepositoryModelLoad", SERVICE_PATH + "RepositoryModelUnload" -> REPOSITORY_CONTROL;
             case "/grpc.health.v1.Health/Check" -> HEALTH_CHECK;
             case "/grpc.health.v1.Health/Watch" -> HEALTH_WATCH;
             case "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo",
@@ -78,6 +86,12 @@ enum GrpcMethod {
                                                     ? GrpcReflection.answerRequest(message)
                                                     : Metadata.SERVER));
                 }
+                case MODEL_STATISTICS -> {
+                    ModelStatisticsRequest request = ModelStatisticsRequest.parseFrom(message);
+                    yield ModelRepository.listStatistics(state, clientKey, request.getName(), request.getVersion());
+                }
+                case REPOSITORY_INDEX -> ModelRepository.listIndex(state, clientKey, RepositoryIndexRequest.parseFrom(message).getReady());
+                case REPOSITORY_CONTROL -> new Refusal(ModelRepository.CONTROL_REFUSAL);
                 // The three requests have the same fields.
                 case MODEL_READY, MODEL_METADATA, MODEL_CONFIG -> {
                     ModelMetadataRequest request = ModelMetadataRequest.parseFrom(message);

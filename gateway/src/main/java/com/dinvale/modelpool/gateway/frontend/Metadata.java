@@ -23,7 +23,9 @@ final class Metadata {
             .setVersion(
                     Objects.requireNonNullElse(Metadata.class.getPackage().getImplementationVersion(), "development"))
             .addExtensions("binary_tensor_data")
+            .addExtensions("classification")
             .addExtensions("model_configuration")
+            .addExtensions("statistics")
             .build();
 
     private Metadata() {}

@@ -65,12 +65,27 @@ final class ModelAccounts {
         }
     }
 
+    /** Returns the replies of a model since its account was created. */
+    ReplyCounts.Totals sumReplies(String name) {
+        ModelAccount account = accounts.get(name);
+        if (account == null) {
+            return ReplyCounts.Totals.NONE;
+        }
+        synchronized (account) {
+            return account.replyCounts.addTo(account.takenReplies);
+        }
+    }
+
     /** Returns the replies since the previous call, by model. Those of dropped accounts have an empty name. */
     Map<String, ReplyCounts> takeReplyCounts() {
         Map<String, ReplyCounts> taken = new HashMap<>();
         accounts.forEach((name, account) -> {
             if (account.replyCounts.countReplies() > 0) {
-                taken.put(name, account.replyCounts.moveTo(new ReplyCounts()));
+                synchronized (account) {
+ReplyCounts counts = account.replyCounts.moveTo(new ReplyCounts());
+account.takenReplies = counts.addTo(account.takenReplies);
+taken.put(name, counts);
+}
             }
         });
         taken.put("", droppedCounts.moveTo(new ReplyCounts()));

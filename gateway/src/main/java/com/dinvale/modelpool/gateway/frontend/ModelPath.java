@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A REST path below {@code /v2/models/}.
  *
- * @param action "infer", "ready", "config", or empty for metadata
+ * @param action "infer", "ready", "config", "stats", or empty for metadata
  */
 record ModelPath(String modelName, String version, String action) {
     private static final Pattern PATH =
-            Pattern.compile("/v2/models/([^/?]+)(?:/versions/([^/?]*))?(?:/(infer|ready|config))?/?(?:\\?.*)?");
+            Pattern.compile("/v2/models/([^/?]+)(?:/versions/([^/?]*))?(?:/(infer|ready|config|stats))?/?(?:\\?.*)?");
 
     /** Returns null if {@code uri} is not a path of a model. */
     static @Nullable ModelPath parseUri(String uri) {

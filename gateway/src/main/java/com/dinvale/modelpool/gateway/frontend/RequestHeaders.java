@@ -72,6 +72,11 @@ record RequestHeaders(
                 : Math.min(timeoutNanos, Math.max(0, limitNanos - elapsedNanos));
     }
 
+    /** The timeout of a stream is not that of each of its requests. */
+    RequestHeaders removeTimeout() {
+        return new RequestHeaders(clientKey, tenant, bulk, Long.MAX_VALUE, 0, duplicate, traceParent, traceState);
+    }
+
     int countTextBytes() {
         return countBytes(clientKey) + countBytes(tenant) + countBytes(traceParent) + countBytes(traceState);
     }

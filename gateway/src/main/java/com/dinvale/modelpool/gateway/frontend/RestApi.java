@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import com.dinvale.modelpool.api.proto.inference.ModelStatisticsResponse;
+import com.dinvale.modelpool.api.proto.inference.RepositoryIndexResponse;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
@@ -107,7 +109,11 @@ final class RestApi {
         HttpMethod method = HttpMethod.valueOf(head.getMethod().toString());
         QueryStringDecoder decodedUri = new QueryStringDecoder(head.getTarget().toString());
         String path = decodedUri.rawPath();
-        if (modelPath == null && !path.equals("/v2") && !path.equals("/v2/")) {
+        if (path.equals("/v2/repository/index")) {
+            client.queryBackend(() -> encodeAnswer(ModelRepository.listIndex(state, clientKey, false)), writer);
+        } else if (path.startsWith("/v2/repository/models/")) {
+            client.queryBackend(() -> encodeAnswer(new GrpcMethod.Refusal(ModelRepository.CONTROL_REFUSAL)), writer);
+        } else if (modelPath == null && !path.equals("/v2") && !path.equals("/v2/")) {
             callEndpoints(method, decodedUri, writer);
         } else if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
             client.awaitBackend(receiver -> answerMetadata(modelPath, clientKey, receiver), writer);
@@ -123,6 +129,10 @@ final class RestApi {
         Consumer<@Nullable Failure> onChecked = failure -> receiver.accept(encodeMetadata(modelPath, failure));
         if (modelPath == null) {
             onChecked.accept(Metadata.checkServer(state, clientKey));
+        } else if (modelPath.action().equals("stats")) {
+            receiver.accept(encodeAnswer(ModelRepository.listStatistics(state, clientKey, modelPath.modelName(), modelPath.version())));
+        } else if (modelPath.equals(new ModelPath("stats", "", "")) && !state.backend.getPolicy().hasModel("stats")) {
+            receiver.accept(encodeAnswer(ModelRepository.listStatistics(state, clientKey, "", "")));
         } else if (modelPath.action().equals("ready")) {
             onChecked.accept(Metadata.checkModel(state, clientKey, modelPath.modelName(), modelPath.version()));
         } else {
@@ -147,6 +157,14 @@ final class RestApi {
         return modelPath.action().isEmpty()
                 ? RestReplies.encodeModelMetadata(model)
                 : RestReplies.encodeModelConfig(Metadata.createConfig(model));
+    }
+
+    private RestReply encodeAnswer(GrpcMethod.Answer answer) {
+        return switch (answer) {
+            case GrpcMethod.Refusal refusal -> state.routingLoop.restReplies.encodeFailure(refusal.failure());
+            case GrpcMethod.Reply(RepositoryIndexResponse index) -> RestReplies.encodeIndex(index);
+            case GrpcMethod.Reply reply -> RestReplies.encodeStatistics((ModelStatisticsResponse) reply.message());
+        };
     }
 
     private void callEndpoints(HttpMethod method, QueryStringDecoder uri, Consumer<RestReply> writer) {

@@ -1,5 +1,9 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import com.dinvale.modelpool.api.proto.inference.StatisticDuration;
+import com.dinvale.modelpool.api.proto.inference.ModelStatistics;
+import com.dinvale.modelpool.api.proto.inference.ModelStatisticsResponse;
+import com.dinvale.modelpool.api.proto.inference.RepositoryIndexResponse;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.Outcome;
@@ -110,11 +114,17 @@ final class RestReplies {
     }
 
     private static RestReply createReply(int status, List<String> headers, Consumer<JsonGenerator> properties) {
+        return createDocumentReply(status, headers, json -> {
+            properties.accept(json.writeStartObject());
+            json.writeEndObject();
+        });
+    }
+
+    private static RestReply createDocumentReply(int status, List<String> headers, Consumer<JsonGenerator> document) {
         ByteBuf body = Unpooled.buffer();
         try (JsonGenerator json =
                 JSON.createGenerator(ObjectWriteContext.empty(), (OutputStream) new ByteBufOutputStream(body))) {
-            properties.accept(json.writeStartObject());
-            json.writeEndObject();
+            document.accept(json);
         }
         return new RestReply(status, HttpReply.JSON, headers, ByteBufUtil.getBytes(body));
     }
@@ -139,6 +149,52 @@ final class RestReplies {
                 ready ? 200 : 503,
                 headers,
                 json -> json.writeStringProperty("name", model.getName()).writeBooleanProperty("ready", ready));
+    }
+
+    static RestReply encodeIndex(RepositoryIndexResponse index) {
+        return createDocumentReply(200, List.of(), json -> {
+            json.writeStartArray();
+            for (RepositoryIndexResponse.ModelIndex model : index.getModelsList()) {
+                json.writeStartObject()
+                        .writeStringProperty("name", model.getName())
+                        .writeStringProperty("version", model.getVersion())
+                        .writeStringProperty("state", model.getState());
+                if (!model.getReason().isEmpty()) {
+                    json.writeStringProperty("reason", model.getReason());
+                }
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+        });
+    }
+
+    /** Triton's tools expect every duration, also those that the gateway does not measure. */
+    static RestReply encodeStatistics(ModelStatisticsResponse statistics) {
+        return createReply(200, List.of(), json -> {
+            json.writeArrayPropertyStart("model_stats");
+            for (ModelStatistics model : statistics.getModelStatsList()) {
+                json.writeStartObject()
+                        .writeStringProperty("name", model.getName())
+                        .writeStringProperty("version", model.getVersion())
+                        .writeNumberProperty("inference_count", model.getInferenceCount())
+                        .writeNumberProperty("execution_count", model.getExecutionCount())
+                        .writeObjectPropertyStart("inference_stats");
+                writeDuration(json, "success", model.getInferenceStats().getSuccess());
+                writeDuration(json, "fail", model.getInferenceStats().getFail());
+                for (String key : List.of("queue", "compute_input", "compute_infer", "compute_output", "cache_hit", "cache_miss")) {
+                    writeDuration(json, key, StatisticDuration.getDefaultInstance());
+                }
+                json.writeEndObject().writeArrayPropertyStart("batch_stats").writeEndArray().writeEndObject();
+            }
+            json.writeEndArray();
+        });
+    }
+
+    private static void writeDuration(JsonGenerator json, String key, StatisticDuration duration) {
+        json.writeObjectPropertyStart(key)
+                .writeNumberProperty("count", duration.getCount())
+                .writeNumberProperty("ns", duration.getNs())
+                .writeEndObject();
     }
 
     static RestReply encodeModelConfig(ModelConfig config) {

@@ -65,6 +65,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     final Frontend frontend;
     volatile long lastTimeoutNanos;
     volatile String lastVersion;
+    volatile boolean lastBulk;
     volatile boolean leaseValid = true;
     volatile boolean impaired;
     volatile boolean ready = true;
@@ -180,6 +181,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     public CallHandle<ByteBuf> startCall(InferenceCall<ByteBuf> call) {
         lastTimeoutNanos = call.getTimeoutNanos();
         lastVersion = call.getModelVersion();
+        lastBulk = call.getCaller().bulk();
         CallHandle<ByteBuf> handle = new CallHandle<ByteBuf>() {
             private boolean ended;
             private ByteBuf result;

@@ -217,7 +217,7 @@ class GrpcProtocolTest {
                 .containsEntry("grpc-accept-encoding", "gzip,deflate")
                 .hasEntrySatisfying(
                         "grpc-message", message -> assertThat(message).contains("'snappy'"));
-        assertThat(client.callMethod("ModelStatistics", createRequest("echo", TEXT))
+        assertThat(client.callMethod("TraceSetting", createRequest("echo", TEXT))
                         .trailers())
                 .containsEntry("grpc-status", "12");
         assertThat(client.callMethod("ModelInfer", createRequest("echo", TEXT), "content-type", "text/plain")
@@ -282,12 +282,10 @@ class GrpcProtocolTest {
     @Test
     void refusesParametersThatWouldChangeTheResult() throws IOException {
         InferParameter three = InferParameter.newBuilder().setInt64Param(3).build();
-        var classified = createRequest("echo", TEXT);
-        classified.addOutputsBuilder().setName("input").putParameters("classification", three);
         var shared = createRequest("echo", TEXT);
         shared.getInputsBuilder(0).putParameters("shared_memory_byte_size", three);
         for (var request :
-                List.of(classified, shared, createRequest("echo", TEXT).putParameters("sequence_id", three))) {
+                List.of(shared, createRequest("echo", TEXT).putParameters("sequence_id", three))) {
             assertThat(client.callMethod("ModelInfer", request).trailers().get("grpc-message"))
                     .startsWith("BAD_REQUEST")
                     .contains("is not supported");

@@ -161,7 +161,7 @@ class RestProtocolTest {
             {} {} | continues after
             {"parameters": {"timeout": -1}} | 'timeout'
             {"parameters": {"sequence_id": 7}} | 'sequence_id' is not supported
-            {"outputs": [{"name": "a", "parameters": {"classification": 3}}]} | 'classification' is not supported
+            {"inputs": [], "outputs": [{"name": "a", "parameters": {"classification": "3"}}]} | must be a number of classes
             {"outputs": [{"name": "a", "parameters": {"shared_memory_region": "r"}}]} | 'shared_memory_region'
             {"inputs": [{"name": "a", "parameters": {"shared_memory_byte_size": 4}}]} | 'shared_memory_byte_size'
             {"inputs": [{"name": "a", "shape": [1], "datatype": "FLOAT", "data": [1]}]} | 'FLOAT'

@@ -82,6 +82,11 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
         return totalStreamCount.get() + getStreamCount() - reportedStreamCount;
     }
 
+    /** Counts the requests inside a stream as streams of the server. */
+    void addNestedStreams(int count) {
+        totalStreamCount.addAndGet(count);
+    }
+
     private void reportStreamCount() {
         if (reportedStreamCount != getStreamCount()) {
             totalStreamCount.addAndGet(getStreamCount() - reportedStreamCount);

@@ -96,7 +96,7 @@ public final class GrpcCodec extends RequestCodec {
                 case ModelInferRequest.MODEL_VERSION_FIELD_NUMBER -> version = request.getMessage();
                 case ModelInferRequest.PARAMETERS_FIELD_NUMBER -> {
                     if (request.getValueLength() <= MAX_TIMEOUT_ENTRY_BYTES) {
-                        readTimeout(new MapEntry(request.getMessage()));
+                        readSchedulingParameter(new MapEntry(request.getMessage()));
                     }
                 }
                 case ModelInferRequest.INPUTS_FIELD_NUMBER -> {
@@ -182,8 +182,11 @@ public final class GrpcCodec extends RequestCodec {
         }
     }
 
-    private void readTimeout(MapEntry parameter) {
+    private void readSchedulingParameter(MapEntry parameter) {
         ProtoReader value = parameter.value;
+        if (parameter.key.equals("priority") && value != null && value.readField() && value.getWireType() == WIRETYPE_VARINT) {
+            setPriority(value.getVarint());
+        }
         while (parameter.key.equals("timeout") && value != null && value.readField()) {
             switch (value.getFieldNumber()) {
                 case InferParameter.INT64_PARAM_FIELD_NUMBER -> setTimeoutMicros(value.getVarint());

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.gateway.frontend.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -37,7 +38,6 @@ public abstract class RequestCodec {
 
     /** Parameters of Triton's extensions that change a result, and that the pool does not implement. */
     static final Set<String> UNSUPPORTED_PARAMETERS = Set.of(
-            "classification",
             "sequence_id",
             "sequence_start",
             "sequence_end",
@@ -75,6 +75,8 @@ public abstract class RequestCodec {
     /** Whether the body has more than a small one's worth of anything but raw contents. */
     boolean needsLongConversion;
 
+    private int classifiedCount;
+    private boolean lowPriority;
     private long bytesElementCount;
     private long timeoutNanos = Long.MAX_VALUE;
     /** The index of each requested output, until the inputs are decoded. */
@@ -169,6 +171,9 @@ public abstract class RequestCodec {
             }
             return ParameterRecords.encodeParameters(parameters);
         } catch (InvalidInputException e) {
+            if (classifiedCount > 0) {
+                throw e;
+            }
             return ParameterRecords.encodeRefusal(String.valueOf(e.getMessage()));
         }
     }
@@ -193,6 +198,13 @@ public abstract class RequestCodec {
             parameters.add(new Parameter(scope, tensorName, key, value.get()));
         } catch (InvalidInputException e) {
             parameterError = e;
+            return;
+        }
+        if (scope == Parameter.Scope.OUTPUT && key.equals(Parameter.CLASSIFICATION)) {
+            if (!(parameters.getLast().value() instanceof Long classCount) || classCount < 0) {
+                throw new InvalidInputException("parameter '" + key + "' of output '" + tensorName + "' must be a number of classes");
+            }
+            classifiedCount += Long.signum(classCount);
         }
     }
 
@@ -309,6 +321,9 @@ public abstract class RequestCodec {
             }
             selected.add(output);
         }
+        if (classifiedCount > 0 && selected.stream().filter(output -> output.dataType() == DataType.BYTES).count() < Math.min(classifiedCount, selected.size())) {
+            throw new InvalidInputException("parameter 'classification' is not supported by the worker's older release");
+        }
         writeOutputs(digest, selected, resultParameters, target);
     }
 
@@ -341,7 +356,7 @@ public abstract class RequestCodec {
     static void checkParameter(String key) {
         if (UNSUPPORTED_PARAMETERS.contains(key)) {
             throw new InvalidInputException("parameter '" + key + "' is not supported: the pool has no "
-                    + "classification, sequence or shared-memory extension");
+                    + "sequence or shared-memory extension");
         }
     }
 
@@ -351,6 +366,16 @@ public abstract class RequestCodec {
             throw createTimeoutError();
         }
         timeoutNanos = timeoutMicros == 0 ? Long.MAX_VALUE : TimeUnit.MICROSECONDS.toNanos(timeoutMicros);
+    }
+
+    /** Applies Triton's parameter {@code priority}, in which 0 is the default and 1 the highest. Nothing raises a request. */
+    final void setPriority(long priority) {
+        lowPriority = Long.compareUnsigned(priority, 1) > 0;
+    }
+
+    /** Returns whether the request ranks itself below the model's others. Valid after {@link #readHead}. */
+    public final boolean hasLowPriority() {
+        return lowPriority;
     }
 
     static InvalidInputException createTimeoutError() {

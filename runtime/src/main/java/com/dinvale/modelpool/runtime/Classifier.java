@@ -1,0 +1,182 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.format.ModelFormat;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Parameter;
+import com.dinvale.modelpool.api.tensor.ParameterRecords;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
+
+/** Triton's classification extension: an output becomes the texts {@code SCORE:INDEX[:LABEL]} of each row's best classes. */
+final class Classifier {
+    static final Classifier WITHOUT_LABELS = new Classifier(Map.of());
+
+    /** The labels and the texts are on the model process's small heap. */
+    private static final int MAX_LABEL_BYTES = 1 << 20;
+
+    private static final int MAX_RESULT_BYTES = 2 << 20;
+    private static final int MAX_CLASS_COUNT = 50_000;
+
+    /** Each file is kept whole, because a string for each line would take several times its size. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Labels(String text, int[] lineStarts) {
+        String findLabel(int index) {
+            return index + 1 < lineStarts.length
+                    ? text.substring(lineStarts[index], lineStarts[index + 1]).stripTrailing()
+                    : "";
+        }
+    }
+
+    private final Map<String, Labels> labelsByFileName;
+
+    private Classifier(Map<String, Labels> labelsByFileName) {
+        this.labelsByFileName = labelsByFileName;
+    }
+
+    /** Reads the files of {@link ModelFormat#formatLabelsName} for {@code outputNames}, or all if the model declares none. */
+    static Classifier readLabels(Path directory, List<String> outputNames) throws IOException {
+        Path labelDirectory = directory.resolve(ModelFormat.LABEL_DIRECTORY);
+        if (!Files.isDirectory(labelDirectory)) {
+            return WITHOUT_LABELS;
+        }
+        List<String> names = outputNames.stream().map(ModelFormat::formatLabelsName).toList();
+        Map<String, Labels> labels = new HashMap<>();
+        long remainingBytes = MAX_LABEL_BYTES;
+        try (Stream<Path> files = Files.list(labelDirectory)) {
+            for (Path file : files.limit(Byte.MAX_VALUE).sorted().toList()) {
+                String name = directory.relativize(file).toString();
+                if ((names.isEmpty() || names.contains(name)) && Files.isRegularFile(file) && Files.size(file) <= remainingBytes) {
+                    remainingBytes -= Files.size(file);
+                    String text = new String(Files.readAllBytes(file), UTF_8).replaceFirst("^\uFEFF", "") + "\n";
+                    int[] starts = new int[(int) text.chars().filter(character -> character == '\n').count() + 1];
+                    for (int index = 1; index < starts.length; index++) {
+                        starts[index] = text.indexOf('\n', starts[index - 1]) + 1;
+                    }
+                    labels.put(name, new Labels(text, starts));
+                }
+            }
+        }
+        return new Classifier(labels);
+    }
+
+    /** Returns {@code outputs}, with those converted for which the request's {@code parameterRecords} ask it. */
+    List<Tensor> classifyOutputs(List<Tensor> outputs, ByteBuffer parameterRecords) {
+        // A model that reads no parameters must not fail on those that cannot be decoded.
+        if (!ParameterRecords.removeRequestId(parameterRecords).hasRemaining()
+                || !ISO_8859_1.decode(ParameterRecords.removeRequestId(parameterRecords)).toString().contains(Parameter.CLASSIFICATION)) {
+            return outputs;
+        }
+        List<Parameter> parameters = ParameterRecords.decodeParameters(parameterRecords.duplicate());
+        List<Tensor> converted = new ArrayList<>();
+        for (Tensor output : outputs) {
+            Object count = Parameter.selectValues(parameters, Parameter.Scope.OUTPUT, output.getName())
+                    .get(Parameter.CLASSIFICATION);
+            converted.add(count instanceof Long classCount && classCount > 0 ? classifyOutput(output, classCount) : output);
+        }
+        return converted;
+    }
+
+    /** A tensor of rank 2 or more has a row for each index of its first dimension. */
+    private Tensor classifyOutput(Tensor output, long requestedCount) {
+        DataType type = output.getDataType();
+        if (type == DataType.BYTES) {
+            throw new InvalidInputException("output '" + output.getName() + "' has the datatype BYTES; classification needs numbers");
+        }
+        long[] shape = output.getShape();
+        long rowCount = shape.length < 2 ? 1 : shape[0];
+        int columnCount = (int) (output.getByteCount() / type.getElementBytes() / Math.max(1, rowCount));
+        int classCount = (int) Math.min(requestedCount, columnCount);
+        ByteBuffer data = output.getData().slice().order(ByteOrder.LITTLE_ENDIAN);
+        Labels labels = labelsByFileName.get(ModelFormat.formatLabelsName(output.getName()));
+        ByteArrayOutputStream texts = new ByteArrayOutputStream();
+        for (int row = 0; row < rowCount && classCount > 0; row++) {
+            int first = row * columnCount;
+            if (classCount > MAX_CLASS_COUNT) {
+                throw createSizeError(output);
+            }
+            for (int index : selectBest(type, data, first, columnCount, classCount)) {
+                String label = labels == null ? "" : labels.findLabel(index - first);
+                double score = readScore(type, data, index);
+                String scoreText = isFloatingPoint(type) ? String.format(Locale.ROOT, "%f", score) : String.format(Locale.ROOT, "%.0f", score);
+                byte[] text = (scoreText + ":" + (index - first) + (label.isEmpty() ? "" : ":" + label)).getBytes(UTF_8);
+                texts.writeBytes(ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).putInt(text.length).array());
+                texts.writeBytes(text);
+                if (texts.size() > MAX_RESULT_BYTES) {
+                    throw createSizeError(output);
+                }
+            }
+        }
+        return new Tensor(
+                output.getName(),
+                DataType.BYTES,
+                shape.length < 2 ? new long[] {classCount} : new long[] {rowCount, classCount},
+                ByteBuffer.wrap(texts.toByteArray()));
+    }
+
+    private static InvalidInputException createSizeError(Tensor output) {
+        return new InvalidInputException("the classification of output '" + output.getName() + "' exceeds " + MAX_CLASS_COUNT
+                + " classes or " + MAX_RESULT_BYTES + " bytes; request fewer classes");
+    }
+
+    /** Returns the indexes of the highest scores, the highest first. Of equal ones the lower index wins, and NaN loses. */
+    private static List<Integer> selectBest(DataType type, ByteBuffer data, int first, int columnCount, int classCount) {
+        Comparator<Integer> order = Comparator.<Integer>comparingDouble(index -> readRank(type, data, index))
+                .thenComparing(Comparator.reverseOrder());
+        PriorityQueue<Integer> best = new PriorityQueue<>(order);
+        double lowestRank = 0;
+        for (int index = first; index < first + columnCount; index++) {
+            if (best.size() < classCount || readRank(type, data, index) > lowestRank) {
+                best.add(index);
+                if (best.size() > classCount) {
+                    best.remove();
+                }
+                lowestRank = readRank(type, data, best.element());
+            }
+        }
+        return best.stream().sorted(order.reversed()).toList();
+    }
+
+    private static double readRank(DataType type, ByteBuffer data, int index) {
+        double score = readScore(type, data, index);
+        return Double.isNaN(score) ? Double.NEGATIVE_INFINITY : score + 0.0;
+    }
+
+    private static boolean isFloatingPoint(DataType type) {
+        return type == DataType.FP16 || type == DataType.BF16 || type == DataType.FP32 || type == DataType.FP64;
+    }
+
+    private static double readScore(DataType type, ByteBuffer data, int index) {
+        int offset = index * type.getElementBytes();
+        return switch (type) {
+            case BOOL, UINT8, BYTES -> Byte.toUnsignedInt(data.get(offset));
+            case UINT16 -> data.getChar(offset);
+            case UINT32 -> (double) Integer.toUnsignedLong(data.getInt(offset));
+            case UINT64 -> (double) data.getLong(offset) + (data.getLong(offset) < 0 ? 0x1p64 : 0);
+            case INT8 -> data.get(offset);
+            case INT16 -> data.getShort(offset);
+            case INT32 -> data.getInt(offset);
+            case INT64 -> (double) data.getLong(offset);
+            case FP16 -> Float.float16ToFloat(data.getShort(offset));
+            case BF16 -> Float.intBitsToFloat(data.getChar(offset) << Short.SIZE);
+            case FP32 -> data.getFloat(offset);
+            case FP64 -> data.getDouble(offset);
+        };
+    }
+}
