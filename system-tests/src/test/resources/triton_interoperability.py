@@ -2,6 +2,7 @@
 
 import hashlib
 import importlib
+import queue
 import sys
 
 import numpy as np
@@ -24,6 +25,21 @@ def check_inference(model: str, element: bytes, binary: bool = True, **options: 
     ).hexdigest()
 
 
+def check_stream(elements: list[bytes]) -> None:
+    """Send the elements on one stream, and check that the results belong to them in their order."""
+    replies = queue.Queue()
+    client.start_stream(lambda result, error: replies.put(error or result))
+    for element in elements:
+        tensor = triton.InferInput("input", [1], "BYTES")
+        tensor.set_data_from_numpy(np.array([element], dtype=object))
+        client.async_stream_infer("served", [tensor])
+    client.stop_stream()
+    for element in elements:
+        reply = replies.get_nowait()
+        assert not isinstance(reply, Exception), reply
+        assert reply.as_numpy("output")[0].decode() == hashlib.sha256(header.encode() + element).hexdigest()
+
+
 def get_error(model: str) -> str:
     """Return the status and message of the first request that fails."""
     try:
@@ -43,5 +59,9 @@ check_inference("served", bytes(range(256)) * 16384)
 compression_option = "request_compression_algorithm" if protocol == "http" else "compression_algorithm"
 for algorithm in ("gzip", "deflate"):
     check_inference("served", b"receipt" * 1000, True, **{compression_option: algorithm})
+assert "served" in str(client.get_model_repository_index())
+assert "inference_count" in str(client.get_inference_statistics("served"))
+if protocol == "grpc":
+    check_stream([b"first", bytes(range(256)) * 1024, b"last"])
 print(get_error("limited"))
 print(get_error("absent"))

@@ -2,6 +2,12 @@ package com.dinvale.modelpool.client;
 
 import static com.dinvale.modelpool.api.pool.ModelSchema.MAX_REQUEST_BYTES;
 
+import com.dinvale.modelpool.client.routing.GatewayResponse;
+import com.dinvale.modelpool.client.routing.ReplyListener;
+import io.netty.buffer.Unpooled;
+import com.dinvale.modelpool.api.proto.inference.ModelMetadataRequest;
+import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
+import java.util.Optional;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -106,6 +112,27 @@ public final class ModelPoolClient implements AutoCloseable {
     /** Sends {@code request}. The future completes on the callback executor; cancelling it cancels the call. */
     public CompletableFuture<InferenceReply> inferAsync(InferenceRequest request) {
         return startAsyncCall(request, WireFormat.INFER_PATH, callbackExecutor);
+    }
+
+    /** Returns a model's versions and tensors, for which the pool may first load it; empty if no gateway gives them in time. */
+    public Optional<ModelMetadataResponse> fetchMetadata(String model, Duration timeout) {
+        byte[] request = ModelMetadataRequest.newBuilder().setName(model).build().toByteArray();
+        ByteBuf body = Unpooled.buffer().writeByte(0).writeInt(request.length).writeBytes(request);
+        CompletableFuture<Optional<ModelMetadataResponse>> reply = new CompletableFuture<>();
+        router.startCall(
+                new GatewayRequest("", HttpMethod.POST.asciiName(), WireFormat.METADATA_PATH, headerFields, body, System.nanoTime(), timeout.toNanos()),
+                new ReplyListener() {
+                    @Override
+                    public void onResponse(GatewayResponse response) {
+                        reply.complete(WireFormat.decodeMetadata(response));
+                    }
+
+                    @Override
+                    public void onFailure(Failure failure) {
+                        reply.complete(Optional.empty());
+                    }
+                });
+        return reply.join();
     }
 
     private CompletableFuture<InferenceReply> startAsyncCall(

@@ -2,6 +2,8 @@ package com.dinvale.modelpool.client;
 
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
+import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
+import java.util.Optional;
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
@@ -49,7 +51,22 @@ final class WireFormat {
     private static final AsciiString PRIORITY = AsciiString.cached(Caller.PRIORITY_HEADER);
     private static final AsciiString BULK = AsciiString.cached("bulk");
 
+    static final AsciiString METADATA_PATH = AsciiString.cached("/inference.GRPCInferenceService/ModelMetadata");
+
     private WireFormat() {}
+
+    /** Releases the body of {@code response}. */
+    static Optional<ModelMetadataResponse> decodeMetadata(GatewayResponse response) {
+        try {
+            return response.getLastHeaders().contains(WireHeaders.STATUS, "0") && response.body().readableBytes() >= 1 + Integer.BYTES
+                    ? Optional.of(ModelMetadataResponse.parseFrom(ByteBufUtil.getBytes(response.body().skipBytes(1 + Integer.BYTES))))
+                    : Optional.empty();
+        } catch (IOException e) {
+            return Optional.empty();
+        } finally {
+            response.body().release();
+        }
+    }
 
     static List<AsciiString> createHeaderFields(@Nullable String clientKey) {
         return Stream.concat(

@@ -68,7 +68,7 @@ public abstract class AdminCommand implements Runnable {
                                 .toList()));
     }
 
-    static String formatCell(JsonNode value) {
+    protected static String formatCell(JsonNode value) {
         return value.isArray()
                 ? String.join(",", value.valueStream().map(JsonNode::asString).toList())
                 : value.asString("");

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.cli.infer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.api.ByteSizes;
 import com.dinvale.modelpool.api.Durations;
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -76,7 +77,7 @@ public final class MeasureCommand implements Callable<Integer> {
     @Option(
             names = "--input-size",
             paramLabel = "SIZE",
-            description = "Without files: size of a random input. Default: ${DEFAULT-VALUE}.")
+            description = "Without files, the model's inputs are random: the size of a BYTES element. Default: ${DEFAULT-VALUE}.")
     String inputSize = "2KiB";
 
     @Option(
@@ -200,9 +201,13 @@ public final class MeasureCommand implements Callable<Integer> {
                 throw new InvalidInputException("--input-size " + inputSize + " exceeds the limit of "
                         + ByteSizes.formatSize(ModelSchema.MAX_REQUEST_BYTES));
             }
-            byte[] element = new byte[(int) inputBytes];
-            new Random().nextBytes(element);
-            List<Tensor> tensors = List.of(Tensor.createBytes(inputName, element));
+            List<Tensor> tensors;
+            try (ModelPoolClient client = gateways.createClientBuilder().build()) {
+                tensors = RandomInputs.createTensors(
+                        client.fetchMetadata(model, TIMEOUT).map(ModelMetadataResponse::getInputsList).orElse(List.of()),
+                        inputName,
+                        (int) inputBytes);
+            }
             inputs.add(() -> InferenceRequest.create(model, tensors, TIMEOUT));
         }
         return inputs;

@@ -218,13 +218,18 @@ public final class StatusCommand extends AdminCommand {
                 .valueStream()
                 .filter(worker -> worker.path("live").asBoolean())
                 .toList();
-        return "Leader %s, revision %s, %s%nWorkers: %s live, %s lost, %s cordoned, %s behind the revision%nModels: %s%nPrefetch: %s"
+        long leftCount = status.path("workers")
+                .valueStream()
+                .filter(worker -> !worker.path("live").asBoolean() && worker.path("terminating").asBoolean())
+                .count();
+        return "Leader %s, revision %s, %s%nWorkers: %s live, %s lost%s, %s cordoned, %s behind the revision%nModels: %s%nPrefetch: %s"
                         .formatted(
                                 status.path("leader").asString(),
                                 revision,
                                 status.path("settled").asBoolean() ? "settled" : "not settled",
                                 live.size(),
-                                status.path("workers").size() - live.size(),
+                                status.path("workers").size() - live.size() - leftCount,
+leftCount == 0 ? "" : ", " + leftCount + " left on SIGTERM",
                                 live.stream()
                                         .filter(worker ->
                                                 worker.path("cordoned").asBoolean())

@@ -87,10 +87,12 @@ public final class WorkersCommand {
         }
 
         private static String formatState(JsonNode worker) {
-            return (worker.path("live").asBoolean() ? "live" : "lost")
+            boolean live = worker.path("live").asBoolean();
+            boolean terminating = worker.path("terminating").asBoolean();
+            return (live ? "live" : terminating ? "left" : "lost")
                     + (worker.path("impaired").asBoolean() ? ",impaired" : "")
                     + (worker.path("cordoned").asBoolean() ? ",cordoned" : "")
-                    + (worker.path("terminating").asBoolean() ? ",terminating" : "");
+                    + (live && terminating ? ",terminating" : "");
         }
 
         private static String formatReplica(JsonNode replica) {

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.placement;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.MILLISECOND;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
+import com.dinvale.modelpool.api.pool.ModelVersions;
 import com.dinvale.modelpool.api.pool.WorkerLabels;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
@@ -132,6 +133,7 @@ final class ModelDescriber {
         List<Double> latencies = statistics.latencies().computeMillis(DoubleStream.of(0.5, 0.99));
         return new ModelView.DigestState(
                 digest,
+                ModelVersions.listLabels(model.getPolicy(), digest),
                 countReplicas(replica -> replica.getDigest().equals(digest) && replica.isServing()),
                 countReplicas(replica -> replica.getDigest().equals(digest) && !replica.isReady()),
                 statistics.resultCount(),

@@ -89,6 +89,7 @@ public record ModelView(
     /** The replicas of one approved digest, and its requests since the last rollout or canary began on this leader. */
     public record DigestState(
             String digest,
+            List<String> labels,
             int ready,
             int loading,
             long results,

@@ -181,14 +181,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         Target target = queue.isBackedUp(criteria.rank) ? null : queue.selectTarget(criteria, nowNanos);
         Failure refusal = queue.admission.checkCapacity(criteria, target, getRemainingNanos(nowNanos), nowNanos);
         if (refusal != null) {
-            refuseCall(
-                    timeoutNanos
-                                    < Math.min(
-                                            model.getExecutionNanos(),
-                                            model.getPolicy().getDeadlineNanos())
-                            ? refusal.withDetail("; the request's own timeout is " + Durations.formatNanos(timeoutNanos)
-                                    + " (the parameter timeout counts microseconds)")
-                            : refusal);
+            refuseCall(timeoutNanos < model.getExecutionNanos() ? refusal.withDetail(describeOwnTimeout()) : refusal);
             return;
         }
         criteria.rank.recordAdmission();
@@ -590,7 +583,14 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             queue.loads.onWaitExpired(timeoutNanos);
         }
         attempts.forEach(Attempt::recordTimeout);
-        failWithFallback(timeoutReason, "has no result within its deadline of " + Durations.formatNanos(timeoutNanos));
+        failWithFallback(timeoutReason, "has no result within its deadline of " + Durations.formatNanos(timeoutNanos) + describeOwnTimeout());
+    }
+
+    /** A timeout in seconds or milliseconds is a common mistake, which would otherwise look like an overload. */
+    private String describeOwnTimeout() {
+        return timeoutNanos < model.getPolicy().getDeadlineNanos()
+                ? "; the request's own timeout is " + timeoutNanos / 1000 + " microseconds"
+                : "";
     }
 
     private void failCall(Failure failure) {

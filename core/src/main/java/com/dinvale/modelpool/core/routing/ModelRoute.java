@@ -268,6 +268,23 @@ final class ModelRoute<P> {
         return Objects.requireNonNull(sessions.get(replica));
     }
 
+    /** Returns whether {@code digest} is approved, but only an operator can give it a replica. */
+    boolean isInactive(String digest) {
+        return !digest.equals(model.getPolicy().getActiveDigest())
+                && !digest.equals(model.getPolicy().getCanaryDigest())
+                && !replicas.hasReplica(digest)
+                && model.getRoles().findLoadObstacle(digest) != null;
+    }
+
+    /** The request takes no token and is no demand, because no replica that the leader may load could serve it. */
+    Failure refuseInactiveVersion(String digest) {
+        statistics.recordUnservableRequest();
+        return refusals.createOverload(
+                Reason.NO_CAPACITY,
+                "has no replica of " + digest + "; " + model.getRoles().findLoadObstacle(digest),
+                THRESHOLDS.recheckNanos());
+    }
+
     /** Ends the waiting calls that no approved digest can serve. */
     void failUnservableCalls() {
         listWaitingCalls().forEach(this::failIfUnservable);

@@ -148,6 +148,15 @@ public final class ModelStatistics {
         }
     }
 
+    /** Counts a {@code NO_CAPACITY} that no further replica would have prevented. */
+    @SuppressWarnings("EnumOrdinal")
+    void recordUnservableRequest() {
+        String key = Reason.NO_CAPACITY.name();
+        failureCounts[Reason.NO_CAPACITY.ordinal()]++;
+        ModelDemand.Builder current = markActive();
+        current.putFailureCounts(key, current.getFailureCountsOrDefault(key, 0) + 1);
+    }
+
     void recordResult(ReplicaVersion version, long latencyNanos) {
         int bucket = 0;
         while (bucket < LATENCY_BUCKET_SECONDS.size()

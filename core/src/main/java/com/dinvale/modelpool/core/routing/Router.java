@@ -72,6 +72,8 @@ public final class Router<P> {
                 route.statistics.recordFailure(failure.reason());
             }
             caller.onFailure(failure, CallTrace.NONE);
+        } else if (route != null && !digest.isEmpty() && route.isInactive(digest)) {
+            caller.onFailure(route.refuseInactiveVersion(digest), CallTrace.NONE);
         } else if (route != null) {
             route.recordOffer();
             Call<P> call = new Call<>(route, caller, digest);

@@ -39,6 +39,19 @@ class PlannerDemandTest {
                         .build());
     }
 
+    @Test
+    void firstSamplesReplaceTheServiceTimeOfTheWarmUp() {
+        startPool(2, 3, pool.createModel("slow", Priority.STANDARD, 256, 100, 1, 1));
+
+        reportDemand(ModelDemand.newBuilder()
+                .setModel("slow")
+                .setOfferedCount(3)
+                .setServiceNanos(4_400_000_000L)
+                .addAllServiceMicros(List.of(4_300_000, 4_400_000, 4_500_000)));
+
+        assertThat(pool.planner.createInspector().findModel("slow").traffic().serviceMillis()).isEqualTo(4400);
+    }
+
     /** The leader reads its clock for each model that it visits. */
     @Test
     void modelsWithoutTrafficAddNoWorkToARoundAndStillLoadOnDemand() {

@@ -133,6 +133,21 @@ class AdmissionTest {
     }
 
     @Test
+    void refusalNamesATimeoutThatNoRequestCouldMeet() {
+        pool.addModel("model", Priority.STANDARD, 1000);
+        addReplicas(1, 20);
+        pool.sendRequest(0, "model", "", Long.MAX_VALUE);
+        pool.clock.advanceBy(SECOND);
+
+        List<Request> requests = IntStream.range(0, 20)
+                .mapToObj(_ -> pool.sendRequest(0, "model", "", 30_000))
+                .toList();
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(requests).allSatisfy(request -> assertThat(request.failure.message()).contains("timeout is 30 microseconds"));
+    }
+
+    @Test
     void requestWaitsForALoadThatFitsItsDeadlineAndIsReportedAtOnce() {
         pool.addModel("model", Priority.STANDARD, 6000);
         pool.clock.advanceBy(10 * MILLISECOND);

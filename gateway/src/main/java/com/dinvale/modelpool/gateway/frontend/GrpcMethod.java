@@ -88,10 +88,10 @@ enum GrpcMethod {
                 }
                 case MODEL_STATISTICS -> {
                     ModelStatisticsRequest request = ModelStatisticsRequest.parseFrom(message);
-                    yield ModelRepository.listStatistics(state, clientKey, request.getName(), request.getVersion());
+                    receiver.accept(ModelRepository.listStatistics(state, clientKey, request.getName(), request.getVersion()));
                 }
-                case REPOSITORY_INDEX -> ModelRepository.listIndex(state, clientKey, RepositoryIndexRequest.parseFrom(message).getReady());
-                case REPOSITORY_CONTROL -> new Refusal(ModelRepository.CONTROL_REFUSAL);
+                case REPOSITORY_INDEX -> receiver.accept(ModelRepository.listIndex(state, clientKey, RepositoryIndexRequest.parseFrom(message).getReady()));
+                case REPOSITORY_CONTROL -> receiver.accept(new Refusal(ModelRepository.CONTROL_REFUSAL));
                 // The three requests have the same fields.
                 case MODEL_READY, MODEL_METADATA, MODEL_CONFIG -> {
                     ModelMetadataRequest request = ModelMetadataRequest.parseFrom(message);

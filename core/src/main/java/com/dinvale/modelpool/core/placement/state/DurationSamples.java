@@ -23,6 +23,10 @@ public final class DurationSamples {
         }
     }
 
+    long getCount() {
+ return count;
+ }
+
     /** Returns the value of each of {@code quantiles}, which are above 0; nothing without a sample. */
     public List<Double> computeMillis(DoubleStream quantiles) {
         int[] sorted = Arrays.copyOf(micros, (int) Math.min(count, CAPACITY));

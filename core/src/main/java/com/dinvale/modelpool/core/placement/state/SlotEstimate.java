@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEM
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
+import java.util.stream.DoubleStream;
 import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 
@@ -31,6 +32,7 @@ public final class SlotEstimate {
     private long offeredCount;
     private long shortfallCount;
     private boolean shortfallSeen;
+    private boolean measured;
     private long cpuLimitedUntilNanos;
 
     SlotEstimate(long nowNanos) {
@@ -114,6 +116,12 @@ public final class SlotEstimate {
         shortfallCount += isCpuLimited(nowNanos) || demand.getDelayedInTransit()
                 ? 0
                 : (long) demand.getCapacityRefusalCount() + demand.getFallbackCount();
+        if (!measured && serviceTimes.getCount() >= LOADS.failureCount() && demand.getServiceNanos() > 0) {
+            // The estimate has been that of a warm-up with zeros, which real inputs may exceed many times.
+            measured = true;
+            long medianNanos = (long) (serviceTimes.computeMillis(DoubleStream.of(0.5)).getFirst() * 1e6);
+            serviceNanos = Math.max(serviceNanos, Math.min(medianNanos, demand.getServiceNanos()));
+        }
         if (demand.getServiceNanos() > 0) {
             double seconds = Math.min(1, (double) (nowNanos - serviceSampleNanos) / SECOND);
             long differenceNanos =

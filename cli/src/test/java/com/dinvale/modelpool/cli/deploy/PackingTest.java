@@ -1,0 +1,162 @@
+package com.dinvale.modelpool.cli.deploy;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.format.ArchiveReader;
+import com.dinvale.modelpool.api.format.ByteSource;
+import com.dinvale.modelpool.api.format.ModelFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What {@code deploy} and {@code import} make of files, before they contact a cluster. */
+@SuppressWarnings("NullAway.Init") // JUnit sets the field.
+class PackingTest {
+    private static final String ONNX = "\10\11\22\1a";
+
+    private final Workspace workspace = new Workspace();
+
+    @TempDir
+    Path directory;
+
+    private Path writeFile(String name, String content) throws IOException {
+        Files.createDirectories(directory.resolve(name + "/..").normalize());
+        return Files.writeString(directory.resolve(name), content, ISO_8859_1);
+    }
+
+    private static List<String> listNames(Path archive) throws IOException {
+        List<String> names = new ArrayList<>();
+        ArchiveReader.visitEntries(ByteSource.ofFile(archive), entry -> names.add(entry.name()));
+        return names;
+    }
+
+    private Path packDirectory(String name) throws IOException {
+        ZipPacker packer = new ZipPacker();
+        packer.addPath("", directory.resolve(name));
+        return workspace.packFiles(packer);
+    }
+
+    private Deployment convertModel(String config) throws IOException {
+        writeFile("m/config.pbtxt", config);
+        return TritonModel.convertModel("m", directory.resolve("m"), workspace);
+    }
+
+    @Test
+    void directoryLosesItsSecretsAndTimesAndFollowsLinks() throws IOException {
+        for (String name : List.of(".env", "pool/cluster.json", "pool/admin.token", "a/__pycache__/b.pyc", "a/.libs/c.so")) {
+            writeFile("m/" + name, "text");
+        }
+        Path weights = writeFile("blobs/0a1b", ONNX);
+        Files.createSymbolicLink(directory.resolve("m/model.onnx"), weights);
+
+        Path first = packDirectory("m");
+        Files.setLastModifiedTime(weights, FileTime.fromMillis(1));
+
+        assertThat(listNames(first)).containsExactly("a/", "a/.libs/", "a/.libs/c.so", "model.onnx");
+        assertThat(packDirectory("m")).hasSameBinaryContentAs(first);
+    }
+
+    @Test
+    void archiveInsideAnArchiveIsUnwrapped() throws IOException {
+        writeFile("inner/model.onnx", ONNX);
+        Files.copy(packDirectory("inner"), Files.createDirectory(directory.resolve("outer")).resolve("model.zip"));
+
+        assertThat(listNames(workspace.unwrapArchive(packDirectory("outer")))).containsExactly("model.onnx");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "''|10",
+                "version_policy { latest { num_versions: 2 } }|10 2",
+                "version_policy: { specific: { versions: [1] versions: 2 } }|2 1",
+                "version_policy < all < > >|10 2"
+            })
+    void versionPolicySelectsTheLabels(String config, String expectedLabels) throws IOException {
+        for (String version : List.of("1", "2", "10", "011", "old")) {
+            writeFile("m/" + version + "/model.onnx", ONNX + version);
+        }
+
+        Deployment model = convertModel(config);
+
+        assertThat(model.versions()).map(Deployment.Version::label).containsExactly(expectedLabels.split(" ", -1));
+        assertThat(model.versions().getFirst().file()).content(ISO_8859_1).isEqualTo(ONNX + model.versions().getFirst().label());
+        assertThat(model.notes()).hasSize(config.contains("all") ? 1 : 0);
+    }
+
+    @Test
+    void everySettingWithoutAnEffectIsNamed() throws IOException {
+        writeFile("m/1/net.onnx", ONNX);
+        writeFile("m/1/other.onnx", ONNX);
+        writeFile("m/1/weights.bin", "weights");
+        writeFile("m/names.txt", "a");
+
+        Deployment model = convertModel("""
+                platform: 'onnxruntime_' "onnx"; default_model_filename: "net.onnx"  # {
+                max_batch_size: 0x10
+                input { name: "x" dims: -1 dims: 3 reshape: { shape: [] } }
+                output [ { name: "y" label_filename: "names.txt" }, ]
+                dynamic_batching { preserve_ordering: True }
+                future_setting: 1.5e-3
+                """);
+
+        assertThat(listNames(model.versions().getFirst().file())).containsExactly("labels/y.txt", "model.onnx", "weights.bin");
+        assertThat(model.maxBatchSize()).isEqualTo(16);
+        assertThat(model.notes())
+                .map(note -> note.split(" ", -1)[0])
+                .containsExactly("input[x].reshape", "dynamic_batching.preserve_ordering", "future_setting");
+    }
+
+    @Test
+    void pythonModelKeepsItsFilesAndNamesItsEnvironment() throws IOException {
+        for (String name : List.of("1/model.py", "2/model.py", "vocabulary.txt", "env.tar.gz")) {
+            writeFile("m/" + name, "text");
+        }
+        String config = """
+                backend: "python"\r
+                parameters: { key: "EXECUTION_ENV_PATH", value: { string_value: "$$TRITON_MODEL_DIRECTORY/env.tar.gz" } }
+                """;
+        Files.writeString(directory.resolve("m/config.pbtxt"), config, UTF_16);
+
+        Deployment model = TritonModel.convertModel("m", directory.resolve("m"), workspace);
+
+        assertThat(model.environment()).isEqualTo(directory.resolve("m/env.tar.gz"));
+        assertThat(model.maxBatchSize()).isZero();
+        assertThat(listNames(model.versions().getFirst().file()))
+                .containsExactly("2/", "2/model.py", "config.pbtxt", ModelFormat.TRITON_CONFIG_NAME, "vocabulary.txt");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "sequence_batching { }|sequence_batching is not supported",
+                "model_transaction_policy { decoupled: true }|decoupled is not supported",
+                "platform: 'tensorrt_plan'|backend tensorrt_plan is not supported",
+                "max_batch_size: ${batch_size}|line 1 has '$', which begins a template variable",
+                "max_batch_size: 1 max_batch_size: 2|max_batch_size is [1,2]; expected one whole number",
+                "input [ { name: 'x' }|line 1 has the end of the file; expected ',' or ']'",
+                "default_model_filename: '../config.pbtxt'|which is not a file in",
+                "version_policy { specific { versions: 7 } }|selects none of the versions [1]"
+            })
+    void refusalNamesItsCause(String config, String expected) throws IOException {
+        writeFile("m/1/model.onnx", ONNX);
+
+        assertThatThrownBy(() -> convertModel(config))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining(expected);
+    }
+}
