@@ -2,25 +2,24 @@ package com.dinvale.modelpool.client;
 
 import static com.dinvale.modelpool.api.pool.ModelSchema.MAX_REQUEST_BYTES;
 
-import com.dinvale.modelpool.client.routing.GatewayResponse;
-import com.dinvale.modelpool.client.routing.ReplyListener;
-import io.netty.buffer.Unpooled;
-import com.dinvale.modelpool.api.proto.inference.ModelMetadataRequest;
-import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
-import java.util.Optional;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.proto.inference.ModelMetadataRequest;
+import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.client.routing.BodyBuffer;
 import com.dinvale.modelpool.client.routing.BufferBudget;
 import com.dinvale.modelpool.client.routing.Connector;
 import com.dinvale.modelpool.client.routing.GatewayRequest;
+import com.dinvale.modelpool.client.routing.GatewayResponse;
 import com.dinvale.modelpool.client.routing.GatewayRouter;
+import com.dinvale.modelpool.client.routing.ReplyListener;
 import com.dinvale.modelpool.client.routing.RouterSettings;
 import com.dinvale.modelpool.client.routing.TlsContexts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -32,6 +31,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -116,11 +116,19 @@ public final class ModelPoolClient implements AutoCloseable {
 
     /** Returns a model's versions and tensors, for which the pool may first load it; empty if no gateway gives them in time. */
     public Optional<ModelMetadataResponse> fetchMetadata(String model, Duration timeout) {
-        byte[] request = ModelMetadataRequest.newBuilder().setName(model).build().toByteArray();
+        byte[] request =
+                ModelMetadataRequest.newBuilder().setName(model).build().toByteArray();
         ByteBuf body = Unpooled.buffer().writeByte(0).writeInt(request.length).writeBytes(request);
         CompletableFuture<Optional<ModelMetadataResponse>> reply = new CompletableFuture<>();
         router.startCall(
-                new GatewayRequest("", HttpMethod.POST.asciiName(), WireFormat.METADATA_PATH, headerFields, body, System.nanoTime(), timeout.toNanos()),
+                new GatewayRequest(
+                        "",
+                        HttpMethod.POST.asciiName(),
+                        WireFormat.METADATA_PATH,
+                        headerFields,
+                        body,
+                        System.nanoTime(),
+                        timeout.toNanos()),
                 new ReplyListener() {
                     @Override
                     public void onResponse(GatewayResponse response) {

@@ -2,8 +2,6 @@ package com.dinvale.modelpool.client;
 
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
-import java.util.Optional;
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
@@ -12,6 +10,7 @@ import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.inference.InferParameter;
 import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
+import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.GrpcParameters;
 import com.dinvale.modelpool.api.tensor.Parameter;
@@ -35,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +58,10 @@ final class WireFormat {
     /** Releases the body of {@code response}. */
     static Optional<ModelMetadataResponse> decodeMetadata(GatewayResponse response) {
         try {
-            return response.getLastHeaders().contains(WireHeaders.STATUS, "0") && response.body().readableBytes() >= 1 + Integer.BYTES
-                    ? Optional.of(ModelMetadataResponse.parseFrom(ByteBufUtil.getBytes(response.body().skipBytes(1 + Integer.BYTES))))
+            return response.getLastHeaders().contains(WireHeaders.STATUS, "0")
+                            && response.body().readableBytes() >= 1 + Integer.BYTES
+                    ? Optional.of(ModelMetadataResponse.parseFrom(
+                            ByteBufUtil.getBytes(response.body().skipBytes(1 + Integer.BYTES))))
                     : Optional.empty();
         } catch (IOException e) {
             return Optional.empty();

@@ -1,10 +1,8 @@
 package com.dinvale.modelpool.proxy;
 
-import com.dinvale.modelpool.client.routing.WireHeaders;
-import com.dinvale.modelpool.transport.http.InferenceStream;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.client.routing.GatewayResponse;
+import com.dinvale.modelpool.client.routing.WireHeaders;
 import com.dinvale.modelpool.http2.Http2Endpoint;
 import com.dinvale.modelpool.transport.ArrivalTimes;
 import com.dinvale.modelpool.transport.http.Http1ServerConnection;
@@ -13,11 +11,13 @@ import com.dinvale.modelpool.transport.http.Http2ServerConnection;
 import com.dinvale.modelpool.transport.http.HttpChannels;
 import com.dinvale.modelpool.transport.http.HttpHead;
 import com.dinvale.modelpool.transport.http.HttpService;
+import com.dinvale.modelpool.transport.http.InferenceStream;
 import com.dinvale.modelpool.transport.http.ServerConnection;
 import com.dinvale.modelpool.transport.http.ServerExchange;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,10 +81,12 @@ final class CallerChannel implements HttpService {
             return;
         }
         if (headers.grpc && headers.path.equals(InferenceStream.PATH)) {
-            Http2Headers fields = new DefaultHttp2Headers(false).add(headers.source).path(CallHeaders.GRPC_INFER_PATH);
+            Http2Headers fields =
+                    new DefaultHttp2Headers(false).add(headers.source).path(CallHeaders.GRPC_INFER_PATH);
             fields.remove(WireHeaders.TIMEOUT);
             CallHeaders callHeaders = new CallHeaders(fields, null);
-            InferenceStream.startStream(stream, message -> new OpenRequest(this, message).start(callHeaders), http2::needsIdleConnection);
+            InferenceStream.startStream(
+                    stream, message -> new OpenRequest(this, message).start(callHeaders), http2::needsIdleConnection);
             return;
         }
         boolean single = headers.grpcInference || !headers.grpc;

@@ -42,7 +42,7 @@ final class BatchMember implements Model.OutputSink {
 
     /** Precedes each run. Returns false, and sets the error, if the inputs do not match {@code signature}. */
     boolean decodeRequest(Signature signature, boolean acceptsAny, Classifier modelClassifier) {
-classifier = modelClassifier;
+        classifier = modelClassifier;
         if (request != null && checksums == null) {
             checksums = new ArrayList<>();
         }
@@ -97,7 +97,9 @@ classifier = modelClassifier;
                 checksums.add(computeChecksum(outputs));
             }
             ByteBuffer requested = getRequest().parameterRecords();
-sink.writeOutputs(requested.hasRemaining() ? classifier.classifyOutputs(outputs, requested) : outputs, parameterRecords);
+            sink.writeOutputs(
+                    requested.hasRemaining() ? classifier.classifyOutputs(outputs, requested) : outputs,
+                    parameterRecords);
             error = null;
         } catch (RuntimeException | OutOfMemoryError e) {
             error = e;

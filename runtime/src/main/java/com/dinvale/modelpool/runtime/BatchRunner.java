@@ -1,10 +1,10 @@
 package com.dinvale.modelpool.runtime;
 
-import java.io.IOException;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,10 @@ final class BatchRunner {
     private final Classifier classifier;
 
     BatchRunner(Model model, @Nullable UnpackedArchive archive) throws IOException {
-classifier = archive == null ? Classifier.WITHOUT_LABELS : Classifier.readLabels(archive.getDirectory(), model.getSignature().listOutputNames());
+        classifier = archive == null
+                ? Classifier.WITHOUT_LABELS
+                : Classifier.readLabels(
+                        archive.getDirectory(), model.getSignature().listOutputNames());
         this.model = model;
         this.archive = archive;
         joiner = new BatchJoiner(model);

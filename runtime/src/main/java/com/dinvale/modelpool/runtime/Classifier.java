@@ -56,16 +56,23 @@ final class Classifier {
         if (!Files.isDirectory(labelDirectory)) {
             return WITHOUT_LABELS;
         }
-        List<String> names = outputNames.stream().map(ModelFormat::formatLabelsName).toList();
+        List<String> names =
+                outputNames.stream().map(ModelFormat::formatLabelsName).toList();
         Map<String, Labels> labels = new HashMap<>();
         long remainingBytes = MAX_LABEL_BYTES;
         try (Stream<Path> files = Files.list(labelDirectory)) {
             for (Path file : files.limit(Byte.MAX_VALUE).sorted().toList()) {
                 String name = directory.relativize(file).toString();
-                if ((names.isEmpty() || names.contains(name)) && Files.isRegularFile(file) && Files.size(file) <= remainingBytes) {
+                if ((names.isEmpty() || names.contains(name))
+                        && Files.isRegularFile(file)
+                        && Files.size(file) <= remainingBytes) {
                     remainingBytes -= Files.size(file);
                     String text = new String(Files.readAllBytes(file), UTF_8).replaceFirst("^\uFEFF", "") + "\n";
-                    int[] starts = new int[(int) text.chars().filter(character -> character == '\n').count() + 1];
+                    int[] starts = new int
+                            [(int) text.chars()
+                                            .filter(character -> character == '\n')
+                                            .count()
+                                    + 1];
                     for (int index = 1; index < starts.length; index++) {
                         starts[index] = text.indexOf('\n', starts[index - 1]) + 1;
                     }
@@ -80,7 +87,10 @@ final class Classifier {
     List<Tensor> classifyOutputs(List<Tensor> outputs, ByteBuffer parameterRecords) {
         // A model that reads no parameters must not fail on those that cannot be decoded.
         if (!ParameterRecords.removeRequestId(parameterRecords).hasRemaining()
-                || !ISO_8859_1.decode(ParameterRecords.removeRequestId(parameterRecords)).toString().contains(Parameter.CLASSIFICATION)) {
+                || !ISO_8859_1
+                        .decode(ParameterRecords.removeRequestId(parameterRecords))
+                        .toString()
+                        .contains(Parameter.CLASSIFICATION)) {
             return outputs;
         }
         List<Parameter> parameters = ParameterRecords.decodeParameters(parameterRecords.duplicate());
@@ -88,7 +98,8 @@ final class Classifier {
         for (Tensor output : outputs) {
             Object count = Parameter.selectValues(parameters, Parameter.Scope.OUTPUT, output.getName())
                     .get(Parameter.CLASSIFICATION);
-            converted.add(count instanceof Long classCount && classCount > 0 ? classifyOutput(output, classCount) : output);
+            converted.add(
+                    count instanceof Long classCount && classCount > 0 ? classifyOutput(output, classCount) : output);
         }
         return converted;
     }
@@ -97,7 +108,8 @@ final class Classifier {
     private Tensor classifyOutput(Tensor output, long requestedCount) {
         DataType type = output.getDataType();
         if (type == DataType.BYTES) {
-            throw new InvalidInputException("output '" + output.getName() + "' has the datatype BYTES; classification needs numbers");
+            throw new InvalidInputException(
+                    "output '" + output.getName() + "' has the datatype BYTES; classification needs numbers");
         }
         long[] shape = output.getShape();
         long rowCount = shape.length < 2 ? 1 : shape[0];
@@ -114,9 +126,15 @@ final class Classifier {
             for (int index : selectBest(type, data, first, columnCount, classCount)) {
                 String label = labels == null ? "" : labels.findLabel(index - first);
                 double score = readScore(type, data, index);
-                String scoreText = isFloatingPoint(type) ? String.format(Locale.ROOT, "%f", score) : String.format(Locale.ROOT, "%.0f", score);
-                byte[] text = (scoreText + ":" + (index - first) + (label.isEmpty() ? "" : ":" + label)).getBytes(UTF_8);
-                texts.writeBytes(ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).putInt(text.length).array());
+                String scoreText = isFloatingPoint(type)
+                        ? String.format(Locale.ROOT, "%f", score)
+                        : String.format(Locale.ROOT, "%.0f", score);
+                byte[] text =
+                        (scoreText + ":" + (index - first) + (label.isEmpty() ? "" : ":" + label)).getBytes(UTF_8);
+                texts.writeBytes(ByteBuffer.allocate(Integer.BYTES)
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .putInt(text.length)
+                        .array());
                 texts.writeBytes(text);
                 if (texts.size() > MAX_RESULT_BYTES) {
                     throw createSizeError(output);
@@ -131,12 +149,13 @@ final class Classifier {
     }
 
     private static InvalidInputException createSizeError(Tensor output) {
-        return new InvalidInputException("the classification of output '" + output.getName() + "' exceeds " + MAX_CLASS_COUNT
-                + " classes or " + MAX_RESULT_BYTES + " bytes; request fewer classes");
+        return new InvalidInputException("the classification of output '" + output.getName() + "' exceeds "
+                + MAX_CLASS_COUNT + " classes or " + MAX_RESULT_BYTES + " bytes; request fewer classes");
     }
 
     /** Returns the indexes of the highest scores, the highest first. Of equal ones the lower index wins, and NaN loses. */
-    private static List<Integer> selectBest(DataType type, ByteBuffer data, int first, int columnCount, int classCount) {
+    private static List<Integer> selectBest(
+            DataType type, ByteBuffer data, int first, int columnCount, int classCount) {
         Comparator<Integer> order = Comparator.<Integer>comparingDouble(index -> readRank(type, data, index))
                 .thenComparing(Comparator.reverseOrder());
         PriorityQueue<Integer> best = new PriorityQueue<>(order);

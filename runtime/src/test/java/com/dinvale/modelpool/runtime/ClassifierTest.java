@@ -22,7 +22,9 @@ class ClassifierTest {
     private static Tensor classify(Classifier classifier, Tensor output, long classCount) {
         byte[] records = ParameterRecords.encodeParameters(
                 List.of(new Parameter(Parameter.Scope.OUTPUT, "y", Parameter.CLASSIFICATION, classCount)));
-        return classifier.classifyOutputs(List.of(output), ByteBuffer.wrap(records)).getFirst();
+        return classifier
+                .classifyOutputs(List.of(output), ByteBuffer.wrap(records))
+                .getFirst();
     }
 
     private static List<String> listTexts(Tensor tensor) {
@@ -42,10 +44,13 @@ class ClassifierTest {
         scores.asFloatBuffer().put(new float[] {0.25f, 0.25f, 0.5f, Float.NaN, -1, -2});
 
         Tensor result = classify(
-                Classifier.readLabels(directory, List.of("y")), new Tensor("y", DataType.FP32, new long[] {2, 3}, scores), 2);
+                Classifier.readLabels(directory, List.of("y")),
+                new Tensor("y", DataType.FP32, new long[] {2, 3}, scores),
+                2);
 
         assertThat(result.getShape()).containsExactly(2, 2);
-        assertThat(listTexts(result)).containsExactly("0.500000:2", "0.250000:0:café", "-1.000000:1:taxi", "-2.000000:2");
+        assertThat(listTexts(result))
+                .containsExactly("0.500000:2", "0.250000:0:café", "-1.000000:1:taxi", "-2.000000:2");
     }
 
     @Test

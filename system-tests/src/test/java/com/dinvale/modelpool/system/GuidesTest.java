@@ -34,7 +34,8 @@ class GuidesTest {
     private static String runGuide(String name, Path directory, String checks) throws IOException {
         String guide = Files.readString(TestCluster.CHECKOUT.resolve("docs").resolve(name));
         List<String> blocks = listBlocks(guide, "sh");
-        String script = "exec 2>&1\n" + String.join("", blocks.subList(0, blocks.size() - 1)) + checks + blocks.getLast();
+        String script =
+                "exec 2>&1\n" + String.join("", blocks.subList(0, blocks.size() - 1)) + checks + blocks.getLast();
         try {
             String output = CommandResult.runCommand(List.of(
                             "env",
@@ -68,7 +69,8 @@ class GuidesTest {
                 """;
 
         assertThat(runGuide("tutorial.md", directory, checks))
-                .containsSubsequence("~ flagger: revoke sha256:", "version_labels.2 sha256:", "~ flagger: active_digest");
+                .containsSubsequence(
+                        "~ flagger: revoke sha256:", "version_labels.2 sha256:", "~ flagger: active_digest");
     }
 
     @Test

@@ -1,11 +1,11 @@
 package com.dinvale.modelpool.cli.deploy;
 
-import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.format.FormatDetector;
 import com.dinvale.modelpool.api.format.Inspection;
 import com.dinvale.modelpool.api.format.ModelFormat;
 import com.dinvale.modelpool.api.pool.ModelVersions;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.io.IOException;
@@ -100,12 +100,7 @@ public final class DeployCommand extends DeploymentCommand {
             List<Deployment.Version> versions = new ArrayList<>(model.versions());
             Deployment.Version active = versions.getFirst();
             versions.set(0, label == null ? active : new Deployment.Version(active.file(), active.format(), label));
-            return new Deployment(
-                    name,
-                    versions,
-                    model.maxBatchSize(),
-                    model.environment(),
-                    model.notes());
+            return new Deployment(name, versions, model.maxBatchSize(), model.environment(), model.notes());
         }
         Inspection inspection = FormatDetector.inspectPath(source);
         String selectedRuntime = runtime == null ? null : runtime.toLowerCase(Locale.ROOT);
@@ -132,7 +127,7 @@ public final class DeployCommand extends DeploymentCommand {
         return new Deployment(
                 name,
                 List.of(version),
- null,
+                null,
                 null,
                 skipped.isEmpty() ? List.of() : List.of("left out " + String.join(", ", skipped)));
     }

@@ -279,7 +279,8 @@ abstract class DeploymentCommand extends EditCommand {
             model.setReserveReplicas(replicaCount);
         }
         Integer maxBatchSize = deployment.maxBatchSize();
-        return applyOptions(maxBatchSize == null ? model : model.setMaxBatchSize(maxBatchSize)).build();
+        return applyOptions(maxBatchSize == null ? model : model.setMaxBatchSize(maxBatchSize))
+                .build();
     }
 
     /** Applies the options that only one command has. */

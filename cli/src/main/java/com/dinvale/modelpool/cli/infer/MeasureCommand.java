@@ -2,12 +2,12 @@ package com.dinvale.modelpool.cli.infer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.api.ByteSizes;
 import com.dinvale.modelpool.api.Durations;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorRows;
 import com.dinvale.modelpool.cli.plan.ModelProfile;
@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
@@ -77,7 +76,8 @@ public final class MeasureCommand implements Callable<Integer> {
     @Option(
             names = "--input-size",
             paramLabel = "SIZE",
-            description = "Without files, the model's inputs are random: the size of a BYTES element. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "Without files, the model's inputs are random: the size of a BYTES element. Default: ${DEFAULT-VALUE}.")
     String inputSize = "2KiB";
 
     @Option(
@@ -204,7 +204,9 @@ public final class MeasureCommand implements Callable<Integer> {
             List<Tensor> tensors;
             try (ModelPoolClient client = gateways.createClientBuilder().build()) {
                 tensors = RandomInputs.createTensors(
-                        client.fetchMetadata(model, TIMEOUT).map(ModelMetadataResponse::getInputsList).orElse(List.of()),
+                        client.fetchMetadata(model, TIMEOUT)
+                                .map(ModelMetadataResponse::getInputsList)
+                                .orElse(List.of()),
                         inputName,
                         (int) inputBytes);
             }

@@ -35,7 +35,8 @@ final class RandomInputs {
         long elementCount = Tensor.countElements(name, shape);
         long byteCount = elementCount * (type == DataType.BYTES ? Integer.BYTES + textBytes : type.getElementBytes());
         if (byteCount > ModelSchema.MAX_REQUEST_BYTES + Integer.BYTES) {
-            throw new InvalidInputException("input '" + name + "' would have " + byteCount + " bytes; the limit is " + ModelSchema.MAX_REQUEST_BYTES);
+            throw new InvalidInputException("input '" + name + "' would have " + byteCount + " bytes; the limit is "
+                    + ModelSchema.MAX_REQUEST_BYTES);
         }
         ByteBuffer data = ByteBuffer.allocate((int) byteCount).order(ByteOrder.LITTLE_ENDIAN);
         while (data.hasRemaining()) {

@@ -122,8 +122,13 @@ public final class DescribeCommand extends AdminCommand {
         for (JsonNode digest : model.path("digests")) {
             boolean active = digest.path("digest").equals(rollout.path("active_digest"));
             lines.add(formatLine(
-                    active ? "Active" : "Approved", "%s, %s ready, %s loading", digest, "digest", "ready", "loading")
-+ (digest.path("labels").isEmpty() ? "" : ", version " + formatCell(digest.path("labels"))));
+                            active ? "Active" : "Approved",
+                            "%s, %s ready, %s loading",
+                            digest,
+                            "digest",
+                            "ready",
+                            "loading")
+                    + (digest.path("labels").isEmpty() ? "" : ", version " + formatCell(digest.path("labels"))));
         }
         JsonNode failure = model.path("last_failure");
         lines.add(formatLine(

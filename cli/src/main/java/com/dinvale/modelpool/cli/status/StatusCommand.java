@@ -220,7 +220,8 @@ public final class StatusCommand extends AdminCommand {
                 .toList();
         long leftCount = status.path("workers")
                 .valueStream()
-                .filter(worker -> !worker.path("live").asBoolean() && worker.path("terminating").asBoolean())
+                .filter(worker -> !worker.path("live").asBoolean()
+                        && worker.path("terminating").asBoolean())
                 .count();
         return "Leader %s, revision %s, %s%nWorkers: %s live, %s lost%s, %s cordoned, %s behind the revision%nModels: %s%nPrefetch: %s"
                         .formatted(
@@ -229,7 +230,7 @@ public final class StatusCommand extends AdminCommand {
                                 status.path("settled").asBoolean() ? "settled" : "not settled",
                                 live.size(),
                                 status.path("workers").size() - live.size() - leftCount,
-leftCount == 0 ? "" : ", " + leftCount + " left on SIGTERM",
+                                leftCount == 0 ? "" : ", " + leftCount + " left on SIGTERM",
                                 live.stream()
                                         .filter(worker ->
                                                 worker.path("cordoned").asBoolean())

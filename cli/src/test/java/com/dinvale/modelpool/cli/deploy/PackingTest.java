@@ -54,7 +54,8 @@ class PackingTest {
 
     @Test
     void directoryLosesItsSecretsAndTimesAndFollowsLinks() throws IOException {
-        for (String name : List.of(".env", "pool/cluster.json", "pool/admin.token", "a/__pycache__/b.pyc", "a/.libs/c.so")) {
+        for (String name :
+                List.of(".env", "pool/cluster.json", "pool/admin.token", "a/__pycache__/b.pyc", "a/.libs/c.so")) {
             writeFile("m/" + name, "text");
         }
         Path weights = writeFile("blobs/0a1b", ONNX);
@@ -70,7 +71,9 @@ class PackingTest {
     @Test
     void archiveInsideAnArchiveIsUnwrapped() throws IOException {
         writeFile("inner/model.onnx", ONNX);
-        Files.copy(packDirectory("inner"), Files.createDirectory(directory.resolve("outer")).resolve("model.zip"));
+        Files.copy(
+                packDirectory("inner"),
+                Files.createDirectory(directory.resolve("outer")).resolve("model.zip"));
 
         assertThat(listNames(workspace.unwrapArchive(packDirectory("outer")))).containsExactly("model.onnx");
     }
@@ -92,7 +95,9 @@ class PackingTest {
         Deployment model = convertModel(config);
 
         assertThat(model.versions()).map(Deployment.Version::label).containsExactly(expectedLabels.split(" ", -1));
-        assertThat(model.versions().getFirst().file()).content(ISO_8859_1).isEqualTo(ONNX + model.versions().getFirst().label());
+        assertThat(model.versions().getFirst().file())
+                .content(ISO_8859_1)
+                .isEqualTo(ONNX + model.versions().getFirst().label());
         assertThat(model.notes()).hasSize(config.contains("all") ? 1 : 0);
     }
 
@@ -112,7 +117,8 @@ class PackingTest {
                 future_setting: 1.5e-3
                 """);
 
-        assertThat(listNames(model.versions().getFirst().file())).containsExactly("labels/y.txt", "model.onnx", "weights.bin");
+        assertThat(listNames(model.versions().getFirst().file()))
+                .containsExactly("labels/y.txt", "model.onnx", "weights.bin");
         assertThat(model.maxBatchSize()).isEqualTo(16);
         assertThat(model.notes())
                 .map(note -> note.split(" ", -1)[0])

@@ -583,7 +583,9 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             queue.loads.onWaitExpired(timeoutNanos);
         }
         attempts.forEach(Attempt::recordTimeout);
-        failWithFallback(timeoutReason, "has no result within its deadline of " + Durations.formatNanos(timeoutNanos) + describeOwnTimeout());
+        failWithFallback(
+                timeoutReason,
+                "has no result within its deadline of " + Durations.formatNanos(timeoutNanos) + describeOwnTimeout());
     }
 
     /** A timeout in seconds or milliseconds is a common mistake, which would otherwise look like an overload. */

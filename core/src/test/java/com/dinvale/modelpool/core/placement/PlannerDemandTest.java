@@ -49,7 +49,8 @@ class PlannerDemandTest {
                 .setServiceNanos(4_400_000_000L)
                 .addAllServiceMicros(List.of(4_300_000, 4_400_000, 4_500_000)));
 
-        assertThat(pool.planner.createInspector().findModel("slow").traffic().serviceMillis()).isEqualTo(4400);
+        assertThat(pool.planner.createInspector().findModel("slow").traffic().serviceMillis())
+                .isEqualTo(4400);
     }
 
     /** The leader reads its clock for each model that it visits. */

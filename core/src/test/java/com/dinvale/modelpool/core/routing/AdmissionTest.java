@@ -144,7 +144,8 @@ class AdmissionTest {
                 .toList();
         pool.clock.advanceBy(SECOND);
 
-        assertThat(requests).allSatisfy(request -> assertThat(request.failure.message()).contains("timeout is 30 microseconds"));
+        assertThat(requests)
+                .allSatisfy(request -> assertThat(request.failure.message()).contains("timeout is 30 microseconds"));
     }
 
     @Test

@@ -25,8 +25,12 @@ public final class ReplyCounts {
     /** Returns {@code earlier} plus these counts. */
     public Totals addTo(Totals earlier) {
         long resultCount = Arrays.stream(copyLatencyCounts()).sum();
-        long failureCount = Arrays.stream(Reason.values()).mapToLong(this::getFailureCount).sum();
-        return new Totals(earlier.resultCount + resultCount, earlier.latencyNanos + getLatencySumNanos(), earlier.failureCount + failureCount);
+        long failureCount =
+                Arrays.stream(Reason.values()).mapToLong(this::getFailureCount).sum();
+        return new Totals(
+                earlier.resultCount + resultCount,
+                earlier.latencyNanos + getLatencySumNanos(),
+                earlier.failureCount + failureCount);
     }
 
     public void recordFailure(Reason reason) {

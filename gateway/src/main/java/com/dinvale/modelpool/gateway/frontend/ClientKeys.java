@@ -2,7 +2,6 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.util.List;
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.Failure;
@@ -13,6 +12,7 @@ import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ClientKey;
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.gateway.frontend;
 
-import com.dinvale.modelpool.transport.http.InferenceStream;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
@@ -13,6 +12,7 @@ import com.dinvale.modelpool.transport.http.Http2ServerConnection;
 import com.dinvale.modelpool.transport.http.HttpHandler;
 import com.dinvale.modelpool.transport.http.HttpHead;
 import com.dinvale.modelpool.transport.http.HttpService;
+import com.dinvale.modelpool.transport.http.InferenceStream;
 import com.dinvale.modelpool.transport.http.ServerConnection;
 import com.dinvale.modelpool.transport.http.ServerExchange;
 import io.netty.buffer.Unpooled;

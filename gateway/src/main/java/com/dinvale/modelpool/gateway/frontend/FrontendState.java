@@ -41,7 +41,6 @@ final class FrontendState {
         /** What scrapes have taken from {@link #replyCounts}. Guarded by the account. */
         ReplyCounts.Totals takenReplies = ReplyCounts.Totals.NONE;
 
-
         /** When a reservation last failed; 0 if none has. */
         volatile long exhaustedNanos;
 

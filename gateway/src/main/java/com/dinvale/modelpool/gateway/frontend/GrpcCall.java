@@ -2,13 +2,13 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import static com.dinvale.modelpool.gateway.frontend.GrpcHeaders.PREFIX_BYTES;
 
-import com.dinvale.modelpool.transport.http.ServerExchange;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.GrpcCodec;
 import com.dinvale.modelpool.transport.http.Http2Exchange;
+import com.dinvale.modelpool.transport.http.ServerExchange;
 import io.netty.buffer.ByteBuf;
 
 /** A {@code ModelInfer} call: one length-prefixed message, split over DATA frames in any way. */
@@ -53,8 +53,8 @@ final class GrpcCall extends ExchangeCall {
                     "the message's compression flag is " + flag + ", but grpc-encoding is " + encoding);
         } else {
             if (exchange instanceof Http2Exchange stream) {
-stream.setBodyBytes(PREFIX_BYTES + remainingBytes);
-}
+                stream.setBodyBytes(PREFIX_BYTES + remainingBytes);
+            }
             startBody(remainingBytes, flag == 1 ? encoding : Compression.IDENTITY);
         }
     }

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.gateway.frontend;
 
-import com.dinvale.modelpool.transport.http.ServerExchange;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.Outcome;
@@ -8,6 +7,7 @@ import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.transport.http.Http2Exchange;
+import com.dinvale.modelpool.transport.http.ServerExchange;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -62,7 +62,7 @@ final class GrpcHeaders {
 
     void writeFailure(ServerExchange exchange, Failure failure, RequestTrace trace) {
         boolean headersSent = exchange instanceof Http2Exchange stream && stream.isHeadersSent();
-exchange.writeReply(createFailure(failure, trace, headersSent), Unpooled.EMPTY_BUFFER, null);
+        exchange.writeReply(createFailure(failure, trace, headersSent), Unpooled.EMPTY_BUFFER, null);
     }
 
     /** Creates trailers; if {@code headersSent} is false, they also have the fields of the response headers. */

@@ -61,8 +61,11 @@ final class GrpcMetadataCall implements RequestListener {
             return;
         }
         if (received.writerIndex() + data.readableBytes() > MAX_STREAM_BYTES) {
-            endCall(method == GrpcMethod.REPOSITORY_CONTROL ? ModelRepository.CONTROL_REFUSAL : Failure.createInvalid(
-                    Reason.TOO_LARGE, "a metadata call is limited to " + MAX_STREAM_BYTES + " bytes"));
+            endCall(
+                    method == GrpcMethod.REPOSITORY_CONTROL
+                            ? ModelRepository.CONTROL_REFUSAL
+                            : Failure.createInvalid(
+                                    Reason.TOO_LARGE, "a metadata call is limited to " + MAX_STREAM_BYTES + " bytes"));
             return;
         }
         if (!reserveOrEnd(data.readableBytes())) {

@@ -1,7 +1,5 @@
 package com.dinvale.modelpool.gateway.frontend;
 
-import com.dinvale.modelpool.api.proto.inference.RepositoryIndexRequest;
-import com.dinvale.modelpool.api.proto.inference.ModelStatisticsRequest;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.health.HealthCheckRequest;
@@ -11,6 +9,8 @@ import com.dinvale.modelpool.api.proto.inference.ModelConfigResponse;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataRequest;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.api.proto.inference.ModelReadyResponse;
+import com.dinvale.modelpool.api.proto.inference.ModelStatisticsRequest;
+import com.dinvale.modelpool.api.proto.inference.RepositoryIndexRequest;
 import com.dinvale.modelpool.api.proto.inference.ServerLiveResponse;
 import com.dinvale.modelpool.api.proto.inference.ServerReadyResponse;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -88,9 +88,14 @@ enum GrpcMethod {
                 }
                 case MODEL_STATISTICS -> {
                     ModelStatisticsRequest request = ModelStatisticsRequest.parseFrom(message);
-                    receiver.accept(ModelRepository.listStatistics(state, clientKey, request.getName(), request.getVersion()));
+                    receiver.accept(
+                            ModelRepository.listStatistics(state, clientKey, request.getName(), request.getVersion()));
                 }
-                case REPOSITORY_INDEX -> receiver.accept(ModelRepository.listIndex(state, clientKey, RepositoryIndexRequest.parseFrom(message).getReady()));
+                case REPOSITORY_INDEX ->
+                    receiver.accept(ModelRepository.listIndex(
+                            state,
+                            clientKey,
+                            RepositoryIndexRequest.parseFrom(message).getReady()));
                 case REPOSITORY_CONTROL -> receiver.accept(new Refusal(ModelRepository.CONTROL_REFUSAL));
                 // The three requests have the same fields.
                 case MODEL_READY, MODEL_METADATA, MODEL_CONFIG -> {

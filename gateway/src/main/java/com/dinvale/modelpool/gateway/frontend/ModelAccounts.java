@@ -82,10 +82,10 @@ final class ModelAccounts {
         accounts.forEach((name, account) -> {
             if (account.replyCounts.countReplies() > 0) {
                 synchronized (account) {
-ReplyCounts counts = account.replyCounts.moveTo(new ReplyCounts());
-account.takenReplies = counts.addTo(account.takenReplies);
-taken.put(name, counts);
-}
+                    ReplyCounts counts = account.replyCounts.moveTo(new ReplyCounts());
+                    account.takenReplies = counts.addTo(account.takenReplies);
+                    taken.put(name, counts);
+                }
             }
         });
         taken.put("", droppedCounts.moveTo(new ReplyCounts()));

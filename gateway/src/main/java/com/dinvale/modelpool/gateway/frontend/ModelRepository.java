@@ -43,7 +43,10 @@ final class ModelRepository {
                             .setName(model.getName())
                             .setVersion(formatActiveVersion(model))
                             .setState(ready ? "READY" : "UNAVAILABLE")
-                            .setReason(ready ? "" : model.getActiveDigest().isEmpty() ? "no digest is approved" : "unloaded");
+                            .setReason(
+                                    ready
+                                            ? ""
+                                            : model.getActiveDigest().isEmpty() ? "no digest is approved" : "unloaded");
                 }
             }
             return index.build();
@@ -107,8 +110,9 @@ final class ModelRepository {
         if (names == null || names.size() > MAX_LISTED_MODELS) {
             return new GrpcMethod.Refusal(Failure.createInvalid(
                     Reason.TOO_LARGE,
-                    "a gateway lists at most " + MAX_LISTED_MODELS + " models, and matches patterns only in a pool of up to "
-                            + MAX_SEARCHED_MODELS + "; use a client key that names its models, or 'modelpool get'"));
+                    "a gateway lists at most " + MAX_LISTED_MODELS
+                            + " models, and matches patterns only in a pool of up to " + MAX_SEARCHED_MODELS
+                            + "; use a client key that names its models, or 'modelpool get'"));
         }
         return new GrpcMethod.Reply(encoder.apply(names.stream()
                 .sorted()

@@ -1,10 +1,10 @@
 package com.dinvale.modelpool.gateway.frontend;
 
-import com.dinvale.modelpool.api.proto.inference.ModelStatisticsResponse;
-import com.dinvale.modelpool.api.proto.inference.RepositoryIndexResponse;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
+import com.dinvale.modelpool.api.proto.inference.ModelStatisticsResponse;
+import com.dinvale.modelpool.api.proto.inference.RepositoryIndexResponse;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
 import com.dinvale.modelpool.transport.TlsCredentials;
@@ -130,8 +130,10 @@ final class RestApi {
         if (modelPath == null) {
             onChecked.accept(Metadata.checkServer(state, clientKey));
         } else if (modelPath.action().equals("stats")) {
-            receiver.accept(encodeAnswer(ModelRepository.listStatistics(state, clientKey, modelPath.modelName(), modelPath.version())));
-        } else if (modelPath.equals(new ModelPath("stats", "", "")) && !state.backend.getPolicy().hasModel("stats")) {
+            receiver.accept(encodeAnswer(
+                    ModelRepository.listStatistics(state, clientKey, modelPath.modelName(), modelPath.version())));
+        } else if (modelPath.equals(new ModelPath("stats", "", ""))
+                && !state.backend.getPolicy().hasModel("stats")) {
             receiver.accept(encodeAnswer(ModelRepository.listStatistics(state, clientKey, "", "")));
         } else if (modelPath.action().equals("ready")) {
             onChecked.accept(Metadata.checkModel(state, clientKey, modelPath.modelName(), modelPath.version()));

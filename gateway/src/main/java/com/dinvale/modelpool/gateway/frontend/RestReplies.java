@@ -1,9 +1,5 @@
 package com.dinvale.modelpool.gateway.frontend;
 
-import com.dinvale.modelpool.api.proto.inference.StatisticDuration;
-import com.dinvale.modelpool.api.proto.inference.ModelStatistics;
-import com.dinvale.modelpool.api.proto.inference.ModelStatisticsResponse;
-import com.dinvale.modelpool.api.proto.inference.RepositoryIndexResponse;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.Outcome;
@@ -14,6 +10,10 @@ import com.dinvale.modelpool.api.proto.inference.ModelConfig;
 import com.dinvale.modelpool.api.proto.inference.ModelInput;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.api.proto.inference.ModelOutput;
+import com.dinvale.modelpool.api.proto.inference.ModelStatistics;
+import com.dinvale.modelpool.api.proto.inference.ModelStatisticsResponse;
+import com.dinvale.modelpool.api.proto.inference.RepositoryIndexResponse;
+import com.dinvale.modelpool.api.proto.inference.StatisticDuration;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
 import com.dinvale.modelpool.transport.http.HttpReply;
 import io.netty.buffer.ByteBuf;
@@ -181,10 +181,14 @@ final class RestReplies {
                         .writeObjectPropertyStart("inference_stats");
                 writeDuration(json, "success", model.getInferenceStats().getSuccess());
                 writeDuration(json, "fail", model.getInferenceStats().getFail());
-                for (String key : List.of("queue", "compute_input", "compute_infer", "compute_output", "cache_hit", "cache_miss")) {
+                for (String key : List.of(
+                        "queue", "compute_input", "compute_infer", "compute_output", "cache_hit", "cache_miss")) {
                     writeDuration(json, key, StatisticDuration.getDefaultInstance());
                 }
-                json.writeEndObject().writeArrayPropertyStart("batch_stats").writeEndArray().writeEndObject();
+                json.writeEndObject()
+                        .writeArrayPropertyStart("batch_stats")
+                        .writeEndArray()
+                        .writeEndObject();
             }
             json.writeEndArray();
         });

@@ -284,8 +284,7 @@ class GrpcProtocolTest {
         InferParameter three = InferParameter.newBuilder().setInt64Param(3).build();
         var shared = createRequest("echo", TEXT);
         shared.getInputsBuilder(0).putParameters("shared_memory_byte_size", three);
-        for (var request :
-                List.of(shared, createRequest("echo", TEXT).putParameters("sequence_id", three))) {
+        for (var request : List.of(shared, createRequest("echo", TEXT).putParameters("sequence_id", three))) {
             assertThat(client.callMethod("ModelInfer", request).trailers().get("grpc-message"))
                     .startsWith("BAD_REQUEST")
                     .contains("is not supported");

@@ -45,7 +45,9 @@ class TritonExtensionsTest {
 
     private static byte[] frameRequests(ModelInferRequest.Builder... requests) {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
-        Arrays.stream(requests).forEach(request -> body.writeBytes(frameMessage(0, request.build().toByteArray())));
+        Arrays.stream(requests)
+                .forEach(request ->
+                        body.writeBytes(frameMessage(0, request.build().toByteArray())));
         return body.toByteArray();
     }
 
@@ -132,14 +134,19 @@ class TritonExtensionsTest {
                 .addModels("e*")
                 .build());
 
-        var index = client.callMethod("RepositoryIndex", RepositoryIndexRequest.newBuilder(), "authorization", "Bearer secret");
+        var index = client.callMethod(
+                "RepositoryIndex", RepositoryIndexRequest.newBuilder(), "authorization", "Bearer secret");
         assertThat(RepositoryIndexResponse.parseFrom(index.getMessage()).getModelsList())
                 .map(RepositoryIndexResponse.ModelIndex::getName)
                 .containsExactly("echo", "expand");
-        assertThat(fixture.send(fixture.createRequest("/v2/models/stats").header("Authorization", "Bearer secret")).body())
+        assertThat(fixture.send(fixture.createRequest("/v2/models/stats").header("Authorization", "Bearer secret"))
+                        .body())
                 .contains("\"inference_count\":2", "\"expand\"")
                 .doesNotContain("\"hold\"");
-        assertThat(fixture.send(fixture.createRequest("/v2/repository/index").header("Authorization", "Bearer other").POST(HttpRequest.BodyPublishers.noBody())).statusCode())
+        assertThat(fixture.send(fixture.createRequest("/v2/repository/index")
+                                .header("Authorization", "Bearer other")
+                                .POST(HttpRequest.BodyPublishers.noBody()))
+                        .statusCode())
                 .isEqualTo(401);
     }
 
@@ -148,11 +155,18 @@ class TritonExtensionsTest {
     void priorityAboveOneLowersARequest(int priority, boolean expectedBulk) throws IOException {
         client.callMethod(
                 "ModelInfer",
-                createRequest("echo", TEXT).putParameters("priority", InferParameter.newBuilder().setUint64Param(priority).build()));
+                createRequest("echo", TEXT)
+                        .putParameters(
+                                "priority",
+                                InferParameter.newBuilder()
+                                        .setUint64Param(priority)
+                                        .build()));
         assertThat(fixture.lastBulk).isEqualTo(expectedBulk);
 
         fixture.lastBulk = !expectedBulk;
-        fixture.postJson("echo", RestProtocolTest.BODY.replaceFirst("\\{", "{\"parameters\": {\"priority\": " + priority + "},"));
+        fixture.postJson(
+                "echo",
+                RestProtocolTest.BODY.replaceFirst("\\{", "{\"parameters\": {\"priority\": " + priority + "},"));
         assertThat(fixture.lastBulk).isEqualTo(expectedBulk);
     }
 }

@@ -126,7 +126,8 @@ public final class InferenceStream implements RequestListener {
         while (data.isReadable() && !stream.isAborted() && (incoming != null || trailers == null)) {
             if (incoming != null) {
                 passBytes(incoming, data.readSlice((int) Math.min(remainingBytes, data.readableBytes())));
-            } else if (!prefix.writeBytes(data, Math.min(prefix.writableBytes(), data.readableBytes())).isWritable()) {
+            } else if (!prefix.writeBytes(data, Math.min(prefix.writableBytes(), data.readableBytes()))
+                    .isWritable()) {
                 startMessage();
             }
         }
@@ -186,7 +187,8 @@ public final class InferenceStream implements RequestListener {
         ByteBuf head = Unpooled.buffer(2 * PREFIX_BYTES + 1)
                 .writeByte(0)
                 .writeInt(1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length)
-                .writeByte(ModelStreamInferResponse.INFER_RESPONSE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED);
+                .writeByte(ModelStreamInferResponse.INFER_RESPONSE_FIELD_NUMBER << 3
+                        | WireFormat.WIRETYPE_LENGTH_DELIMITED);
         for (; length >= 0x80; length >>>= 7) {
             head.writeByte(length | 0x80);
         }

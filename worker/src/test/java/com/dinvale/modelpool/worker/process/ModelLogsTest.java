@@ -32,7 +32,8 @@ class ModelLogsTest {
         LogReply loud = readLines("loud", 0);
         assertThat(loud.getTruncated()).isTrue();
         assertThat(loud.getSerializedSize()).isLessThan(ModelLogs.MAX_MODEL_BYTES);
-        LogReply next = readLines("loud", loud.getLines(loud.getLinesCount() - 2).getUnixMicros());
+        LogReply next =
+                readLines("loud", loud.getLines(loud.getLinesCount() - 2).getUnixMicros());
         assertThat(next.getLinesList()).map(LogLine::getText).containsExactly("line 9999");
         assertThat(next.getTruncated()).isFalse();
     }
@@ -55,7 +56,8 @@ class ModelLogsTest {
         BlockingQueue<String> longLines = new LinkedBlockingQueue<>();
         try (ProcessLog log = new ProcessLog()) {
             log.startProcess(
-                    new ProcessBuilder("sh", "-c", "printf 'a\\r\\n'; printf 'last' >&2; kill -9 $$"), killedLines::add);
+                    new ProcessBuilder("sh", "-c", "printf 'a\\r\\n'; printf 'last' >&2; kill -9 $$"),
+                    killedLines::add);
             log.startProcess(new ProcessBuilder("sh", "-c", "printf '%05000d\\n' 1"), longLines::add);
 
             assertThat(killedLines.take() + "|" + killedLines.take()).isEqualTo("a|last");

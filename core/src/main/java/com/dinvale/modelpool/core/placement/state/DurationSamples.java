@@ -24,8 +24,8 @@ public final class DurationSamples {
     }
 
     long getCount() {
- return count;
- }
+        return count;
+    }
 
     /** Returns the value of each of {@code quantiles}, which are above 0; nothing without a sample. */
     public List<Double> computeMillis(DoubleStream quantiles) {

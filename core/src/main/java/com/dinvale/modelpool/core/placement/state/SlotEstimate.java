@@ -4,9 +4,9 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEM
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
-import java.util.stream.DoubleStream;
 import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.proto.ModelDemand;
+import java.util.stream.DoubleStream;
 
 /** The slots that one model's demand needs, and those that its replicas can get. */
 public final class SlotEstimate {
@@ -119,7 +119,8 @@ public final class SlotEstimate {
         if (!measured && serviceTimes.getCount() >= LOADS.failureCount() && demand.getServiceNanos() > 0) {
             // The estimate has been that of a warm-up with zeros, which real inputs may exceed many times.
             measured = true;
-            long medianNanos = (long) (serviceTimes.computeMillis(DoubleStream.of(0.5)).getFirst() * 1e6);
+            long medianNanos =
+                    (long) (serviceTimes.computeMillis(DoubleStream.of(0.5)).getFirst() * 1e6);
             serviceNanos = Math.max(serviceNanos, Math.min(medianNanos, demand.getServiceNanos()));
         }
         if (demand.getServiceNanos() > 0) {

@@ -240,7 +240,9 @@ public final class WorkerTracker {
         worker.markLost();
         membershipVersion++;
         events.addWorkerEvent(
-                worker, worker.isTerminating() ? "left" : "lost", cause + "; it had " + occupancy.getReplicas().size() + " replicas");
+                worker,
+                worker.isTerminating() ? "left" : "lost",
+                cause + "; it had " + occupancy.getReplicas().size() + " replicas");
         for (Replica replica : occupancy.getReplicas()) {
             replica.getModel().retrySearches();
             state.detachReplica(replica);

@@ -184,7 +184,10 @@ public final class GrpcCodec extends RequestCodec {
 
     private void readSchedulingParameter(MapEntry parameter) {
         ProtoReader value = parameter.value;
-        if (parameter.key.equals("priority") && value != null && value.readField() && value.getWireType() == WIRETYPE_VARINT) {
+        if (parameter.key.equals("priority")
+                && value != null
+                && value.readField()
+                && value.getWireType() == WIRETYPE_VARINT) {
             setPriority(value.getVarint());
         }
         while (parameter.key.equals("timeout") && value != null && value.readField()) {

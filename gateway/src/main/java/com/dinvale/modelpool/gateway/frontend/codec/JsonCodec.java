@@ -274,7 +274,10 @@ public final class JsonCodec extends RequestCodec {
                 setTimeoutMicros(readInteger(reader));
             } else if (!isForModel(scope, key)) {
                 skipParameter(reader, key);
-            } else if (!readsParameterValues && scope == Scope.MESSAGE && key.equals("priority") && reader.peekKind() == Kind.NUMBER) {
+            } else if (!readsParameterValues
+                    && scope == Scope.MESSAGE
+                    && key.equals("priority")
+                    && reader.peekKind() == Kind.NUMBER) {
                 hasModelParameter = true;
                 JsonNumber priority = reader.readNumber();
                 setPriority(priority.isLong() ? Math.max(0, priority.getLong()) : 0);

@@ -2,10 +2,10 @@ package com.dinvale.modelpool.gateway.frontend.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Parameter;
 import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
@@ -202,7 +202,8 @@ public abstract class RequestCodec {
         }
         if (scope == Parameter.Scope.OUTPUT && key.equals(Parameter.CLASSIFICATION)) {
             if (!(parameters.getLast().value() instanceof Long classCount) || classCount < 0) {
-                throw new InvalidInputException("parameter '" + key + "' of output '" + tensorName + "' must be a number of classes");
+                throw new InvalidInputException(
+                        "parameter '" + key + "' of output '" + tensorName + "' must be a number of classes");
             }
             classifiedCount += Long.signum(classCount);
         }
@@ -321,8 +322,13 @@ public abstract class RequestCodec {
             }
             selected.add(output);
         }
-        if (classifiedCount > 0 && selected.stream().filter(output -> output.dataType() == DataType.BYTES).count() < Math.min(classifiedCount, selected.size())) {
-            throw new InvalidInputException("parameter 'classification' is not supported by the worker's older release");
+        if (classifiedCount > 0
+                && selected.stream()
+                                .filter(output -> output.dataType() == DataType.BYTES)
+                                .count()
+                        < Math.min(classifiedCount, selected.size())) {
+            throw new InvalidInputException(
+                    "parameter 'classification' is not supported by the worker's older release");
         }
         writeOutputs(digest, selected, resultParameters, target);
     }
