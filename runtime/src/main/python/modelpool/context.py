@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from modelpool import InferenceError
-from modelpool.tensors import Tensors, decode_tensors, encode_tensors
+from modelpool.tensors import Part, Tensors, decode_tensors, encode_tensors
 
 READY, REQUEST, RESULT, INVALID_INPUT, FAILED, OUT_OF_MEMORY, DEPENDENCY_FAILED, CALLS, JOINED, SEQUENCE = range(10)
 HEADER = struct.Struct("<IIQq")
@@ -45,7 +45,7 @@ class Channel:
         self.lock = threading.Lock()
         self.context: Context | None = None
 
-    def send_frame(self, kind: int, text: bytes = b"", parts: Sequence[bytes] = ()) -> None:
+    def send_frame(self, kind: int, text: bytes = b"", parts: Sequence[Part] = ()) -> None:
         payload_bytes = sum(map(len, parts))
         header = HEADER.pack(kind, len(text), payload_bytes, 0)
         if payload_bytes <= BUFFER_BYTES:
@@ -150,7 +150,7 @@ class Context:
 
 def encode_call(
     model: str, inputs: Mapping[str, Any], version: str = "", parameters: Mapping[str, Any] | None = None
-) -> tuple[dict[str, Any], list[bytes]]:
+) -> tuple[dict[str, Any], list[Part]]:
     parts = encode_tensors(inputs)
     header = {"model": str(model), "version": str(version), "parameters": dict(parameters or {})}
     return {**header, "byte_count": sum(map(len, parts))}, parts

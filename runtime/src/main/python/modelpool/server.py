@@ -16,7 +16,7 @@ from modelpool import InferenceError
 
 try:
     from modelpool import context, formats
-    from modelpool.tensors import decode_tensors, encode_tensors
+    from modelpool.tensors import Part, decode_tensors, encode_tensors
 except ModuleNotFoundError as error:
     print(
         f"{sys.executable} cannot run a model: {error}; install it, or give the model an environment", file=sys.stderr
@@ -32,7 +32,7 @@ ADAPTER_DIRECTORY = str(Path(__file__).parent.parent)
 MAX_SEQUENCE_SECONDS = 0.003
 
 # The kind, the text and the parts of the payload of a frame.
-Reply = tuple[int, bytes, list[bytes]]
+Reply = tuple[int, bytes, list[Part]]
 
 
 def describe_error(error: BaseException) -> bytes:

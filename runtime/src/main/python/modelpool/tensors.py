@@ -6,12 +6,13 @@ import functools
 import math
 import struct
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, Union
 
 import numpy as np
 from numpy.typing import NDArray
 
 Array = NDArray[Any]
+Part = Union[bytes, memoryview]  # noqa: UP007 (Python 3.9)
 
 # In the order of their codes. NumPy itself has no bfloat16.
 NUMPY_NAMES = {
@@ -34,6 +35,7 @@ DATATYPES = list(NUMPY_NAMES)
 TEXT_KINDS = "OSUT"
 LENGTH = struct.Struct("<I")
 MAX_CACHED_HEADERS = 1024
+MIN_SHARED_BYTES = 16 << 10
 
 
 class Tensors(dict[str, Array]):
@@ -125,16 +127,18 @@ def encode_strings(name: str, array: Array) -> bytes:
     return b"".join(parts)
 
 
-def encode_tensors(tensors: Mapping[str, Any]) -> list[bytes]:
-    """Returns the parts of the encoding."""
+def encode_tensors(tensors: Mapping[str, Any]) -> list[Part]:
+    """Returns the parts of the encoding. Large ones refer to their arrays."""
     if type(tensors) is not dict and not isinstance(tensors, Mapping):
         raise TypeError(f"the tensors are of type {type(tensors).__name__}; expected a dict of names and arrays")
-    parts = [LENGTH.pack(len(tensors))]
+    parts: list[Part] = [LENGTH.pack(len(tensors))]
     for name, value in tensors.items():
         array = value if type(value) is np.ndarray else convert_to_array(value)
         dtype = array.dtype
         if dtype.kind in TEXT_KINDS:
-            contents = encode_strings(name, array)
+            contents: Part = encode_strings(name, array)
+        elif array.nbytes > MIN_SHARED_BYTES and dtype.isnative and array.flags.c_contiguous:
+            contents = array.reshape(-1).view(np.uint8).data
         else:
             contents = (array if dtype.isnative else array.byteswap()).tobytes()
         parts += encode_header(name, dtype, array.shape, len(contents)), contents
