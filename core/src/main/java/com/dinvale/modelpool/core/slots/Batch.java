@@ -20,6 +20,7 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
     private final ReplicaExecutor.Execution execution;
     private final Scheduler scheduler;
     private final Listener<P> listener;
+    private BitSet slotIndexes;
     private boolean running = true;
     private boolean awaitsCalls;
     private boolean ended;
@@ -45,6 +46,7 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
         this.scheduler = scheduler;
         this.replica = replica;
         this.attempts = attempts;
+        this.slotIndexes = slotIndexes;
         slotCount = slotIndexes.cardinality();
         startNanos = scheduler.getNanos();
         changeNanos = startNanos;
@@ -124,6 +126,11 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
         return running;
     }
 
+    /** Returns whether it is running, and all of its slots are among {@code indexes}. */
+    boolean isRunningOn(BitSet indexes) {
+        return running && slotIndexes.stream().allMatch(indexes::get);
+    }
+
     boolean hasEnded() {
         return ended;
     }
@@ -161,7 +168,8 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
         execution.suspend();
     }
 
-    void resume(BitSet slotIndexes, long nowNanos) {
+    void resume(BitSet nextIndexes, long nowNanos) {
+        slotIndexes = nextIndexes;
         setRunning(true, nowNanos);
         execution.resume(slotIndexes);
     }

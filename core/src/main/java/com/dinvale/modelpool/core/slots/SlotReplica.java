@@ -188,17 +188,13 @@ public final class SlotReplica<P> {
             return null;
         }
         List<Attempt<P>> competing = new ArrayList<>(queue);
-        int loweredSlotCount = 0;
         for (Batch<P> batch : batches) {
-            boolean lowered = batch.attempts.getFirst().isLowered();
-            loweredSlotCount += lowered && batch.isRunning() ? batch.slotCount : 0;
-            if (lowered || batch.isSuspended()) {
+            // A preemption must not change the rank, or two replicas would preempt each other without end.
+            if (!batch.awaitsCalls() && !batch.isRunningOn(exclusiveSlots)) {
                 competing.add(batch.attempts.getFirst());
             }
         }
-        if (competing.isEmpty()
-                || heldSharedCount > loweredSlotCount
-                || !competing.stream().allMatch(Attempt::isLowered)) {
+        if (competing.isEmpty() || !competing.stream().allMatch(Attempt::isLowered)) {
             return null;
         }
         return competing.stream().allMatch(attempt -> attempt.dispatch.getLoweredPriority() == Priority.BULK)

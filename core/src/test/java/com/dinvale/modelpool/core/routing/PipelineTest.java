@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class PipelineTest {
     private final VirtualPool pool = new VirtualPool(1, true, 1);
@@ -211,6 +213,30 @@ class PipelineTest {
         assertThat(child.dispatches.stream().filter(Dispatch::hasLoweredPriority))
                 .hasSize(child.sharedExecutionCount);
         assertThat(child.executionCount - child.sharedExecutionCount).isOne();
+    }
+
+    /** A replica's rank depends on its lowered work, and must not change when that or other work is preempted. */
+    @Test
+    @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void randomMixOfPrioritiesAndCancellationsEndsEveryRequest() {
+        Worker worker = pool.addWorker(3);
+        addModel(worker, "child", Priority.CRITICAL, 1, 7).ignoresCancellation = true;
+        addModel(worker, "standard", Priority.STANDARD, 0, 11);
+        addModel(worker, "other", Priority.CRITICAL, 0, 3);
+        addModel(worker, "bulk", Priority.BULK, 0, 5).calledModels = List.of("child", "standard");
+        addPipeline(worker, Priority.STANDARD, "child", "child", "bulk");
+        List<String> models = List.of("child", "child", "other", "standard", "bulk", "pipeline");
+        List<Request> requests = new ArrayList<>();
+
+        for (int index = 0; index < 10_000; index++) {
+            long timeoutNanos = pool.random.nextBoolean() ? SECOND : pool.random.nextLong(60 * MILLISECOND);
+            requests.add(pool.sendRequest(0, models.get(pool.random.nextInt(models.size())), "", timeoutNanos));
+            pool.clock.advanceBy(pool.random.nextLong(12 * MILLISECOND));
+        }
+        pool.clock.advanceBy(3 * SECOND);
+
+        assertThat(requests).allMatch(request -> request.replyCount == 1);
+        assertThat(runRequest().getStatus()).isEqualTo("OK");
     }
 
     @Test

@@ -518,6 +518,7 @@ final class VirtualPool {
         private final LongSupplier serviceNanos;
         private final ExecutionShape shape;
         boolean joinable = true;
+        boolean ignoresCancellation;
 
         /** Each request computes, calls these models at once, and computes again. */
         List<String> calledModels = List.of();
@@ -659,7 +660,9 @@ final class VirtualPool {
 
                 @Override
                 public void cancel() {
-                    timed.cancel();
+                    if (!ignoresCancellation) {
+                        timed.cancel();
+                    }
                 }
 
                 @Override
