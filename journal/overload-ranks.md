@@ -91,8 +91,8 @@ At 1369c654, `cpu-half-affinity` with `burn` met all goals, and `cpu-quarter-com
 about a seventh of each, so a receipt needed over 180 ms at any load. They now contest only as many CPUs as the load used.
 
 At 4f80d7f9, with `burn` on a quiet host, both scenarios that leave a quarter failed and violated P2 and P6. `cpu-quarter-affinity` had 97.6% of its receipts in time (69 of 2,967 admitted were late) and 73% of the small
-models' requests; `cpu-quarter-competition` had 93.7% (137 late) and 75%. The simulator predicts 100% and 99.6%, so it is too kind here. The cause was not traced. One guess is that it shares CPUs perfectly, whereas a kernel can leave
-two critical threads on one CPU while the others run low-priority work. `stalls` at full size has no valid run: its receipts had 99.3% with 6.6 stolen cores, and 73% with 8.5.
+models' requests; `cpu-quarter-competition` had 93.7% (137 late) and 75%. The simulator predicts 100% and 99.6%, so it is too kind here. It shares CPUs perfectly, whereas the kernel leaves
+two critical threads on one CPU while another runs low-priority work ([priority-aging.md](priority-aging.md)). `stalls` at full size has no valid run: its receipts had 99.3% with 6.6 stolen cores, and 73% with 8.5.
 
 ### The latency of plain month-end
 

@@ -1,0 +1,20 @@
+# The order in which the tests run
+
+## Problem
+
+CI took 29 of its 35 minutes on 32 cores, most of them idle. Maven starts a module only when its dependencies have passed their tests, so the suites ran along the chain of
+dependencies: core 2:54, artifact 3:46, worker 5:04, controller 3:51, simulator 3:23 and the system tests 9:11, each with its Error Prone run. `run.py --short` followed.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| More forks in each module | The chain stays, and tests that have never run beside those of their own module would do so |
+| `mvn install`, then one build for each module | It writes version 0.4.0 of every module into the user's repository, which other checkouts then resolve |
+| One module that scans the others' tests | It changes each test's class path and working directory |
+| One build for each module, with its dependencies in the reactor and everything skipped for them (**chosen**) | Maven 3.8 resolves a sibling's classes only if its `compile` phase is in the build, even if that does nothing |
+
+`bin/test` compiles once, and then runs one module for every four cores, the slowest first. Error Prone builds into `target/lint` as one of those jobs, since no test needs its classes. The system tests run last and alone.
+With 16 cores or more, `.ci/run` starts `run.py --short` beside the modules' tests.
+
+Running that beside other tests would have exposed a bug of its harness, which a long run found first ([zone-outages.md](zone-outages.md#what-went-wrong)).
