@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A model process: one replica or many shared ones, with a thread for each slot of its worker. It exits when its control connection closes. */
 public final class ModelMain {
+    /** The last argument of a spare that will be a shared process. */
+    public static final String SHARED_SPARE = "shared-spare";
+
     private final ModelRuntime runtime;
     private final long launchId;
     private final Map<Integer, RequestControl> controlsByThreadId = new ConcurrentHashMap<>();
@@ -39,8 +42,8 @@ public final class ModelMain {
         ModelMain process = new ModelMain(ModelRuntime.parseName(arguments[0]), Long.parseLong(arguments[1]));
         process.runtime.initializeRuntime();
         if (arguments.length > 4) {
-            if (process.runtime == ModelRuntime.ONNX) {
-                SpareWarmUp.runOnnxLoads(process.launchId);
+            if (arguments[4].equals(SHARED_SPARE)) {
+                SpareWarmUp.runLoads(process.launchId, process.runtime, process.sharedModels);
             }
             SpareWarmUp.runRequests(
                     process.launchId, (socketName, trial) -> process.serveRequests(socketName, 0, _ -> trial));

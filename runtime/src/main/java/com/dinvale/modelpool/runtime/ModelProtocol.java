@@ -24,7 +24,7 @@ public final class ModelProtocol {
     /** What a shared ONNX process keeps for the tensors of later requests, at most. */
     public static final long SHARED_WORKING_BYTES = ProcessSharing.WORKING_BYTES + RUNTIME_HEADROOM_BYTES;
 
-    /** The id of the model in a process of its own. The models of a shared process have higher ones. */
+    /** The id of the model in a process of its own. The models of a shared process have others. */
     public static final int SOLE_MODEL_ID = 0;
 
     /** A request exists as a frame, as tensors, as outputs and as a reply. */

@@ -2,16 +2,6 @@ package com.dinvale.modelpool.runtime;
 
 /** Enforces the memory limit of an ONNX model's requests. Thread-safe. */
 interface RequestMemory {
-    Registration UNLIMITED = new Registration() {
-        @Override
-        public boolean hasExceededMemory() {
-            return false;
-        }
-
-        @Override
-        public void close() {}
-    };
-
     /** Called on the request's thread. {@code stopAction} runs on any thread, and never after the close. */
     Registration registerRequest(RequestControl control, long inputBytes, Runnable stopAction);
 

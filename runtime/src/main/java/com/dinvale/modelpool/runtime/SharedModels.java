@@ -28,11 +28,15 @@ final class SharedModels {
 
     private static final long PEAK_STEP_BYTES = 1 << 20;
 
-    private record Entry(BatchRunner runner, long memoryBytes) {}
+    /** A model may list every one of its weights as an input, and an exhausted heap would end the process. */
+    private static final int HEAP_BYTES_PER_SIGNATURE_BYTE = 8;
+
+    private record Entry(BatchRunner runner, long memoryBytes, long heapBytes) {}
 
     private final ModelRuntime runtime;
     private final Map<Integer, Entry> entriesById = new ConcurrentHashMap<>();
     private final AtomicLong freedBytes = new AtomicLong();
+    private final AtomicLong signatureHeapBytes = new AtomicLong();
     private @Nullable SharedMemoryMonitor monitor;
 
     SharedModels(ModelRuntime runtime) {
@@ -45,13 +49,18 @@ final class SharedModels {
 
     /** Answers a {@link ModelProtocol#LOAD_SHARED} or an {@link ModelProtocol#UNLOAD} on thread {@code threadId}. */
     void serveFrame(ModelChannel channel, ModelChannel.Frame frame, int threadId) throws IOException {
-        int modelId = frame.body().getInt();
+        ByteBuffer body = frame.body();
+        int modelId = body.getInt();
         if (frame.kind() == ModelProtocol.UNLOAD) {
             unloadModel(modelId);
             channel.setReply(ModelProtocol.UNLOAD, new byte[0]);
         } else {
+            long memoryBytes = body.getLong();
+            long limitBytes = body.getLong();
+            Path artifact = Path.of(UTF_8.decode(body).toString());
             try {
-                channel.setReply(ModelProtocol.LOAD_SHARED, loadModel(modelId, frame.body(), threadId));
+                channel.setReply(
+                        ModelProtocol.LOAD_SHARED, loadModel(modelId, artifact, memoryBytes, limitBytes, threadId));
             } catch (NotShareableException e) {
                 channel.setReply(
                         ModelProtocol.NOT_SHAREABLE,
@@ -63,10 +72,8 @@ final class SharedModels {
         channel.sendReply();
     }
 
-    private byte[] loadModel(int modelId, ByteBuffer request, int threadId) throws IOException {
-        long memoryBytes = request.getLong();
-        long limitBytes = request.getLong();
-        Path artifact = Path.of(UTF_8.decode(request).toString());
+    /** Returns the body of the reply. */
+    byte[] loadModel(int modelId, Path artifact, long memoryBytes, long limitBytes, int threadId) throws IOException {
         Model model;
         try {
             model = runtime == ModelRuntime.ONNX
@@ -83,7 +90,12 @@ final class SharedModels {
             output.writeLong(model.getMinLoadNanos());
             output.writeUTF(model.getSuspension().name());
             model.getSignature().writeTo(output);
-            entriesById.put(modelId, new Entry(runner, memoryBytes));
+            long heapBytes = (long) HEAP_BYTES_PER_SIGNATURE_BYTE * reply.size();
+            if (signatureHeapBytes.addAndGet(heapBytes) > Runtime.getRuntime().maxMemory() / 2) {
+                signatureHeapBytes.addAndGet(-heapBytes);
+                throw new NotShareableException("the names of its inputs and outputs do not fit the shared heap");
+            }
+            entriesById.put(modelId, new Entry(runner, memoryBytes, heapBytes));
             freedBytes.updateAndGet(byteCount -> Math.max(0, byteCount - memoryBytes));
             return reply.toByteArray();
         } catch (IOException | RuntimeException | Error e) {
@@ -135,9 +147,10 @@ final class SharedModels {
         return monitor;
     }
 
-    private void unloadModel(int modelId) {
+    void unloadModel(int modelId) {
         Entry entry = Objects.requireNonNull(entriesById.remove(modelId), "an unload names no loaded model");
         entry.runner.getModel().unloadModel();
+        signatureHeapBytes.addAndGet(-entry.heapBytes);
         if (freedBytes.addAndGet(entry.memoryBytes) >= TRIM_BYTES) {
             freedBytes.set(0);
             ProcessMemory.releaseFreedMemory();

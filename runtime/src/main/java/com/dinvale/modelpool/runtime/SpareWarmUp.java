@@ -1,11 +1,11 @@
 package com.dinvale.modelpool.runtime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
-import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -36,16 +36,17 @@ final class SpareWarmUp {
 
     private SpareWarmUp() {}
 
-    /** The first session initializes ONNX Runtime's tables, and a shared process runs this code for each of its models. */
-    static void runOnnxLoads(long launchId) throws IOException {
-        Path artifact =
-                Files.write(Path.of(launchId + ".warm-up"), HexFormat.of().parseHex(ONNX_MODEL));
+    /** A shared process runs this code for each of its models, and its first session initializes ONNX Runtime's tables. */
+    static void runLoads(long launchId, ModelRuntime runtime, SharedModels models) throws IOException {
+        Path artifact = Files.write(
+                Path.of(launchId + ".warm-up"),
+                runtime == ModelRuntime.ONNX
+                        ? HexFormat.of().parseHex(ONNX_MODEL)
+                        : "{\"compute_ms\": 0}\n".getBytes(UTF_8));
         int threadId = ThreadIds.getCurrent();
         for (int count = 0; count < LOAD_COUNT; count++) {
-            Model model = OnnxModel.loadShared(artifact, (_, _, _) -> RequestMemory.UNLIMITED);
-            long _ = new BatchRunner(model, null).warmUp(threadId);
-            model.getSignature().writeTo(new DataOutputStream(OutputStream.nullOutputStream()));
-            model.unloadModel();
+            byte[] _ = models.loadModel(1, artifact, BUFFER_BYTES, BUFFER_BYTES, threadId);
+            models.unloadModel(1);
         }
         Files.delete(artifact);
     }

@@ -93,8 +93,12 @@ public final class ModelCommand {
     /** Tensors are never on the heap, which therefore fits the runtime's headroom. */
     private static final String MAX_HEAP = "-Xmx32m";
 
-    /** Any process without a program may become a shared one, whose replicas each keep a few KiB on the heap. */
-    private static final String MAX_SHARED_HEAP = "-Xmx512m";
+    /**
+     * Each replica of a shared process keeps about 2 KiB on the heap. The limit is no higher than needed, because the collector
+     * lets garbage fill all of it.
+     */
+    private static final List<String> SHARED_HEAP_OPTIONS =
+            List.of("-Xms8m", "-Xmn4m", "-Xmx" + (32 + ModelProcesses.MAX_SHARED_REPLICAS / 200) + "m");
 
     private final Path workingDirectory;
     private final int slotCount;
@@ -139,7 +143,7 @@ public final class ModelCommand {
         List<String> command = new ArrayList<>(listWrappers(runtime));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JVM_OPTIONS);
-        command.add(kind.hasProgram() ? MAX_HEAP : MAX_SHARED_HEAP);
+        command.addAll(kind.shared() ? SHARED_HEAP_OPTIONS : List.of(MAX_HEAP));
         command.addAll(runtime == ModelRuntime.SYNTHETIC ? SYNTHETIC_OPTIONS : C2_OPTIONS);
         command.addAll(kind.hasProgram() ? SUPERVISOR_OPTIONS : List.of());
         if (cacheDirectory != null && Files.exists(getCacheFile(cacheDirectory))) {
@@ -155,7 +159,7 @@ public final class ModelCommand {
                 Integer.toString(slotCount),
                 Long.toString(ProcessHandle.current().pid())));
         if (spare || training) {
-            command.add("spare");
+            command.add(kind.shared() ? ModelMain.SHARED_SPARE : "spare");
         }
         ProcessBuilder builder =
                 new ProcessBuilder(command).directory(workingDirectory.toFile()).redirectInput(new File("/dev/null"));

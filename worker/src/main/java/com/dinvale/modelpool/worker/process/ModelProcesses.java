@@ -3,7 +3,6 @@ package com.dinvale.modelpool.worker.process;
 import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.PauseAwareClock;
-import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -138,10 +137,8 @@ public final class ModelProcesses implements AutoCloseable {
 
     /** Keeps a spare process for {@code model}, and for the others of its kind, unless it would join a running shared process. */
     public void keepSpare(ModelPolicy model) {
-        if (!ProcessSharing.mayShare(model)) {
-            spares.expectModel(model, false);
-        } else if (!shared.hasProcess(model)) {
-            spares.expectModel(model, true);
+        if (!shared.hasProcess(model)) {
+            spares.expectModel(model);
         }
     }
 

@@ -166,7 +166,10 @@ final class SharedProcess implements ModelConnection.Listener, LoadReservations.
 
     /** Queues the load of {@code replica}, whose artifact is verified. */
     void addReplica(SharedReplica replica) {
-        replica.id = ++lastModelId;
+        do {
+            // The ids wrap around within weeks.
+            replica.id = ++lastModelId;
+        } while (replica.id == ModelProtocol.SOLE_MODEL_ID || replicasById.containsKey(replica.id));
         replicasById.put(replica.id, replica);
         waitingLoads.add(replica);
         assignLoaders();

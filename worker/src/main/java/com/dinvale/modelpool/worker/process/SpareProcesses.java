@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,9 +43,6 @@ final class SpareProcesses implements LoadReservations.Reclaimable {
     private final LongSupplier launchIds;
     private final BooleanSupplier loading;
     private final Set<ProcessKind> expectedKinds = new LinkedHashSet<>();
-    /** The expected kinds of which only shared models are known. They need one process, and no replacement for it. */
-    private final Set<ProcessKind> sharedKinds = new HashSet<>();
-
     private final Map<ProcessKind, SpareProcess> sparesByKind = new HashMap<>();
     private Runnable readyListener = () -> {};
     private int machineWorkerCount = 1;
@@ -83,20 +79,16 @@ final class SpareProcesses implements LoadReservations.Reclaimable {
                                 && !spare.getChild().isKilled());
     }
 
-    void expectModel(ModelPolicy model, boolean shared) {
-        ProcessKind kind = ProcessKind.of(model);
-        if (expectedKinds.add(kind) && shared) {
-            sharedKinds.add(kind);
-        } else if (!shared) {
-            sharedKinds.remove(kind);
-        }
+    void expectModel(ModelPolicy model) {
+        expectedKinds.add(ProcessKind.of(model));
     }
 
     /** A spare has the priority of a load, from which a critical model's process must be able to rise. */
     @Nullable
     SpareProcess takeSpare(ModelPolicy model) {
         ProcessKind kind = ProcessKind.of(model);
-        if (sharedKinds.remove(kind)) {
+        if (kind.shared()) {
+            // The later loads join that process.
             expectedKinds.remove(kind);
         }
         SpareProcess spare = sparesByKind.get(kind);
