@@ -98,9 +98,6 @@ def describe_matrix(column_count: int | None) -> Metadata:
 
 def describe_outputs(predict: Callable[[], Mapping[str, Any]]) -> Metadata:
     """Returns the outputs of a trial with one row, or none if the model rejects that row."""
-    if os.environ["MODELPOOL_THREADS"] != "1":
-        # The trial would start OpenMP's threads, after which the interpreter cannot be forked.
-        return []
     try:
         outputs = {name: np.asarray(value) for name, value in predict().items()}
     except (ValueError, TypeError, AttributeError):
