@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.simulator;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -112,6 +113,25 @@ class TenantSharesTest {
         assertThat(result.goodputRatio()).isGreaterThanOrEqualTo(0.97);
         // A request may have to wait for one execution to end.
         assertThat(result.p99Millis()).isLessThan(2 * result.aloneP99Millis());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BULK, false", "BULK, true", "CRITICAL, true"})
+    void smallTenantsKeepTheirSharesWhileTheirTrafficMovesBetweenGateways(Priority priority, boolean singleGateway) {
+        TenantRun run = new TenantRun(new Pool(priority, 3, 10, 30, 1000, 600), 1);
+        Source others = run.addSource(480, run.createZipfCallers(30_000));
+        others.singleGateway = singleGateway;
+        run.addSource(720, useOwnKey("flood"));
+        for (int round = 0; round < 15; round++) {
+            run.runFor(1);
+            GatewayNode avoided = run.reachableGateways.removeFirst();
+            run.runFor(2);
+            run.reachableGateways.add(avoided);
+        }
+        run.finishRun();
+
+        assertThat(others.getLossRatio(1, 45)).isLessThan(0.003);
+        assertThat(run.getGoodput(1, 45)).isGreaterThan(0.97 * 600);
     }
 
     @Test

@@ -97,7 +97,7 @@ final class ModelQuota {
             admitCritical(callback, nowNanos);
         } else if (exceedsBacklogLimit(nowNanos)) {
             share.denyToken(callback, Long.MAX_VALUE);
-        } else if (protocol.takeSpareToken(callback.getReserveFraction(), nowNanos)) {
+        } else if (callback.isYielding() && protocol.takeSpareToken(callback.getReserveFraction(), nowNanos)) {
             callback.onTokenGranted();
         } else if (protocol.isReserveReached(callback.getReserveFraction(), nowNanos)) {
             share.denyToken(callback, Long.MAX_VALUE);

@@ -100,7 +100,9 @@ final class QuotaProtocol {
             return false;
         }
         share.useSurplus(nowNanos);
-        return !share.bucket.hasSpareToken(reserveFraction, nowNanos);
+        // Other gateways are spending the aggregator's reserve, so this gateway's spare tokens are theirs too.
+        return !share.bucket.hasSpareToken(reserveFraction, nowNanos)
+                || (loan != null && loan.borrower.isReserveReached(reserveFraction * (1 - THRESHOLDS.shortFraction()), nowNanos));
     }
 
     /**

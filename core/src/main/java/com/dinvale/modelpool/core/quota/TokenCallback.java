@@ -7,6 +7,11 @@ public interface TokenCallback {
         return 0;
     }
 
+    /** Whether the request gets only what is spare. Otherwise its reserve matters only when the quota shrinks. */
+    default boolean isYielding() {
+        return false;
+    }
+
     void onTokenGranted();
 
     /**

@@ -168,6 +168,11 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     }
 
     @Override
+    public boolean isYielding() {
+        return !criteria.rank.isWithinShare();
+    }
+
+    @Override
     public double getReserveFraction() {
         return criteria.rank.reserveFraction;
     }
