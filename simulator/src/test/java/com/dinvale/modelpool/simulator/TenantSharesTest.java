@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class TenantSharesTest {
@@ -40,11 +40,14 @@ class TenantSharesTest {
         Source gold = run.addSource(250, useOwnKey("gold"));
         Source basic = run.addSource(600, () -> TenantRun.nameTenant("basic"));
         basic.singleGateway = true;
-        finishAfter(run, 25);
+        // At the start, requests that are admitted already can be overtaken until their deadline.
+        run.runFor(5);
+        basic.fallbackCount = 0;
+        finishAfter(run, 20);
 
         assertThat(gold.getGoodput(5, 25)).isCloseTo(150, withinPercentage(10));
         assertThat(run.getGoodput(5, 25)).isCloseTo(200, withinPercentage(3));
-        assertThat(basic.fallbackCount).isLessThan(50);
+        assertThat(basic.fallbackCount).isZero();
         assertThat(basic.lastRefusal).contains("tenant 'basic' have reached its fair share");
     }
 

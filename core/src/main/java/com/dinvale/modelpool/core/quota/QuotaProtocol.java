@@ -102,7 +102,9 @@ final class QuotaProtocol {
         share.useSurplus(nowNanos);
         // Other gateways are spending the aggregator's reserve, so this gateway's spare tokens are theirs too.
         return !share.bucket.hasSpareToken(reserveFraction, nowNanos)
-                || (loan != null && loan.borrower.isReserveReached(reserveFraction * (1 - THRESHOLDS.shortFraction()), nowNanos));
+                || (loan != null
+                        && loan.borrower.isReserveReached(
+                                reserveFraction * (1 - THRESHOLDS.shortFraction()), nowNanos));
     }
 
     /**

@@ -104,15 +104,17 @@ final class ModelTenants {
         double admitted = Math.max(unit, sumAdmitted(MIN_VALUE, BULK_OFFSET));
         // The requests of a tenant that is alone may have had another rank, while it had no counts.
         boolean alone = isAlone(load);
-        double preceding = alone ? 0 : sumAdmitted(MIN_VALUE, rank - 1);
+        // Admission makes up for being behind. Overtaking too would starve the admitted requests of the other tenant.
+        int queueRank = shareUse < 1 ? rank : offset + AT_SHARE;
+        double preceding = alone ? 0 : sumAdmitted(MIN_VALUE, shareUse < 1 ? rank - 1 : offset + WITHIN_SHARE);
         RequestRank result = new RequestRank(
-                new Request(load, amount, caller.tenant()),
-                rank,
+                new Request(load, countsByRank[rank - MIN_VALUE], amount, caller.tenant()),
+                queueRank,
                 shareUse,
                 reserveFraction,
                 preceding / admitted,
                 preceding / unit * (double) meanCostNanos / (double) windowNanos,
-                alone ? 1 : 1 - sumAdmitted(rank + 1, BULK_OFFSET) / admitted,
+                alone ? 1 : 1 - sumAdmitted(queueRank + 1, BULK_OFFSET) / admitted,
                 !alone && sumOffered(rank + 1, BULK_OFFSET) > NOISE_FRACTION * admitted);
         load.recordOffer(amount);
         countsByRank[rank - MIN_VALUE].recordOffer(amount);
@@ -349,21 +351,23 @@ final class ModelTenants {
 
     private final class Request implements RequestRank.Recorder {
         private final TenantLoad load;
+        private final Counts rankCounts;
         private final String tenant;
 
         /** Independent of the unit, which a sweep resets while the request waits for a token. */
         private final double requestCount;
 
-        Request(TenantLoad load, double amount, String tenant) {
+        Request(TenantLoad load, Counts rankCounts, double amount, String tenant) {
+            this.rankCounts = rankCounts;
             this.load = load;
             this.tenant = tenant;
             requestCount = amount / unit;
         }
 
         @Override
-        public void recordAdmission(int rank) {
+        public void recordAdmission() {
             load.recordAdmission(requestCount * unit);
-            countsByRank[rank - MIN_VALUE].recordAdmission(requestCount * unit);
+            rankCounts.recordAdmission(requestCount * unit);
             raiseFairShare(load);
             if (load.id.unknown()) {
                 index.recordAdmission(modelName, tenant);
@@ -371,9 +375,9 @@ final class ModelTenants {
         }
 
         @Override
-        public void withdrawOffer(int rank) {
+        public void withdrawOffer() {
             load.withdrawOffer(requestCount * unit);
-            countsByRank[rank - MIN_VALUE].withdrawOffer(requestCount * unit);
+            rankCounts.withdrawOffer(requestCount * unit);
         }
 
         @Override

@@ -24,16 +24,16 @@ public final class RequestRank {
 
     /** Receives the outcome. */
     interface Recorder {
-        void recordAdmission(int rank);
+        void recordAdmission();
 
-        void withdrawOffer(int rank);
+        void withdrawOffer();
 
         void recordContention(boolean quota);
 
         void recordCost(long slotNanos);
     }
 
-    /** A lower value goes first. */
+    /** A lower value goes first in a queue. There, {@link #BEHIND} counts as {@link #AT_SHARE}. */
     public final int value;
 
     /** The tenant's demand as a fraction of the fair share, at most 1. */
@@ -90,14 +90,14 @@ public final class RequestRank {
 
     public void recordAdmission() {
         if (recorder != null) {
-            recorder.recordAdmission(value);
+            recorder.recordAdmission();
         }
     }
 
     /** The request is beyond its tenant's own quota, so it is no demand on the model. */
     public void withdrawOffer() {
         if (recorder != null) {
-            recorder.withdrawOffer(value);
+            recorder.withdrawOffer();
         }
     }
 

@@ -1,9 +1,22 @@
 package com.dinvale.modelpool.core.tenant;
 
+import org.jspecify.annotations.Nullable;
+
 /** One tenant's interactive or bulk requests for one model. */
 final class TenantLoad extends Counts {
     /** @param unknown stands for all tenants without a load of their own that the keys of tenant {@code name} name */
-    record Id(String name, boolean bulk, boolean unknown) {}
+    record Id(String name, boolean bulk, boolean unknown) {
+        // Every request looks one up, and the generated methods are calls through method handles.
+        @Override
+        public int hashCode() {
+            return 4 * name.hashCode() + (bulk ? 1 : 0) + (unknown ? 2 : 0);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Id id && bulk == id.bulk && unknown == id.unknown && name.equals(id.name);
+        }
+    }
 
     private static final int COST_WINDOW = 8;
 
