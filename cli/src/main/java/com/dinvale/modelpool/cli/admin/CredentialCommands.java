@@ -1,4 +1,5 @@
 package com.dinvale.modelpool.cli.admin;
+import java.util.stream.Stream;
 
 import com.dinvale.modelpool.client.admin.AdminClient;
 import picocli.CommandLine.Command;
@@ -38,7 +39,7 @@ final class CredentialCommands {
                 page.path(collection).forEach(entries::add);
                 after = page.path("next").stringValue(null);
             }
-            printTable(all, collection, parent.listColumns());
+            printTable(all, collection, Stream.of(parent.listColumns()).filter(column -> entries.isEmpty() || entries.findValue(column) != null).toArray(String[]::new));
         }
     }
 

@@ -1,4 +1,5 @@
 package com.dinvale.modelpool.controller.admin;
+import com.fasterxml.jackson.annotation.JsonInclude;
 
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -44,7 +45,7 @@ public final class CredentialRoutes {
     private boolean upgraded;
 
     /** The fields after {@code role} are null for a token that is not limited to some models. */
-    record TokenView(
+    @JsonInclude(JsonInclude.Include.NON_NULL) record TokenView(
             String name,
             String role,
             @Nullable List<String> models,
@@ -66,7 +67,7 @@ public final class CredentialRoutes {
         }
     }
 
-    record KeysView(List<KeyView> keys, @Nullable String next) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL) record KeysView(List<KeyView> keys, @Nullable String next) {}
 
     record KeyView(String name, List<String> models, String tenant, boolean anyTenant) {}
 

@@ -76,7 +76,7 @@ public final class PoolRoutes {
         }
     }
 
-    record ModelsView(
+    @JsonInclude(JsonInclude.Include.NON_NULL) record ModelsView(
             long revision,
             List<Map<String, Object>> models,
             @Nullable String next) {}

@@ -1,4 +1,5 @@
 package com.dinvale.modelpool.controller.placement;
+import com.fasterxml.jackson.annotation.JsonInclude;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.Policy;
@@ -55,7 +56,7 @@ final class PlacementRoutes {
 
     record CordonReply(long revision, List<String> workers) {}
 
-    record ModelsView(
+    @JsonInclude(JsonInclude.Include.NON_NULL) record ModelsView(
             int modelCount,
             Iterator<ModelView> models,
             @Nullable String next) {}

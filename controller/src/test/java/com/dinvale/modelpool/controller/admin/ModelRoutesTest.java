@@ -179,7 +179,7 @@ class ModelRoutesTest implements StateWriter {
 
         assertThat(first.findValuesAsString("name")).containsExactly("a", "aa");
         assertThat(second.findValuesAsString("name")).containsExactly("ab");
-        assertThat(second.path("next").isNull()).isTrue();
+        assertThat(second.has("next")).isFalse();
         assertThatThrownBy(() -> sendRequest("GET", "/v1/pool/models?limit=0", "", ""))
                 .hasMessageContaining("expected 1 to 20000");
     }
