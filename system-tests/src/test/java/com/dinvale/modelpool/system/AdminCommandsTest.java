@@ -276,7 +276,7 @@ class AdminCommandsTest {
                             .asString())
                     .isEqualTo("ada");
             assertThat(viewer.getJson("/v1/keys").toString())
-                    .isEqualTo("{\"keys\":[{\"name\":\"billing\",\"models\":[\"triage\"],\"tenant\":\"billing\",\"any_tenant\":false}]}");
+                    .isEqualTo("{\"keys\":[{\"name\":\"billing\",\"models\":[\"triage\"]}]}");
             assertThat(viewer.sendRequest("DELETE", "/v1/keys/billing", null).status())
                     .isEqualTo(403);
             assertFailure(

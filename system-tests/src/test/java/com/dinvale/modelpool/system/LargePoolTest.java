@@ -25,30 +25,52 @@ class LargePoolTest {
     }
 
     @Test
-    void teamAddsThousandsOfModelsWithItsOwnTokenAndCallsThemWithAPatternKey(@TempDir Path directory) throws IOException {
+    void teamAddsThousandsOfModelsWithItsOwnTokenAndCallsThemWithAPatternKey(@TempDir Path directory)
+            throws IOException {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 1))) {
             String digest = cluster.pushModel("team", 1, 0);
             String entry = "{\"name\": \"%s\", \"approved_digests\": [\"" + digest
                     + "\"], \"quota\": {\"rate\": 1000}, \"deadline\": \"60s\", \"standby_replicas\": 0}";
             cluster.applyPool("models: [" + entry.formatted("other") + "]");
             String tokenFile = directory.resolve("team.token").toString();
-            cluster.runCommand("tokens", "create", "team", "--role", "change", "--models", "team-*", "-o", tokenFile).requireSuccess();
-            String key = cluster.runCommand("keys", "create", "team", "--models", "team-1*").requireSuccess().strip();
-            Path file = Files.writeString(directory.resolve("team.json"), IntStream.range(0, 3000).mapToObj(index -> entry.formatted("team-" + index)).collect(Collectors.joining(",", "{\"models\": [", "]}")));
+            cluster.runCommand("tokens", "create", "team", "--role", "change", "--models", "team-*", "-o", tokenFile)
+                    .requireSuccess();
+            String key = cluster.runCommand("keys", "create", "team", "--models", "team-1*")
+                    .requireSuccess()
+                    .strip();
+            Path file = Files.writeString(
+                    directory.resolve("team.json"),
+                    IntStream.range(0, 3000)
+                            .mapToObj(index -> entry.formatted("team-" + index))
+                            .collect(Collectors.joining(",", "{\"models\": [", "]}")));
 
-            cluster.runCommand("apply", "--merge", "-f", file.toString(), "--token-file", tokenFile).requireSuccess();
-            cluster.getAdminClient().sendRequest("DELETE", "/v1/pool/models/team-1000", null).requireSuccess();
+            cluster.runCommand("apply", "--merge", "-f", file.toString(), "--token-file", tokenFile)
+                    .requireSuccess();
+            cluster.getAdminClient()
+                    .sendRequest("DELETE", "/v1/pool/models/team-1000", null)
+                    .requireSuccess();
 
-            assertThat(cluster.runCommand("get", "--json", "--token-file", tokenFile).requireSuccess()).contains("team-2999").doesNotContain("other");
+            assertThat(cluster.runCommand("get", "--json", "--token-file", tokenFile)
+                            .requireSuccess())
+                    .contains("team-2999")
+                    .doesNotContain("other");
             String expectedOutput = cluster.computeExpectedOutput(digest, "receipt");
-            TestCluster.waitUntil("a cold model's result", () -> sendRequest(cluster, "team-1999", key).body().contains(expectedOutput));
-            TestCluster.waitUntil("403 for a model outside the pattern", () -> sendRequest(cluster, "team-2999", key).statusCode() == 403);
+            TestCluster.waitUntil(
+                    "a cold model's result",
+                    () -> sendRequest(cluster, "team-1999", key).body().contains(expectedOutput));
+            TestCluster.waitUntil(
+                    "403 for a model outside the pattern",
+                    () -> sendRequest(cluster, "team-2999", key).statusCode() == 403);
 
             cluster.getProcesses().killNode("gateway-0");
             cluster.restartNode("gateway-0", false);
 
-            TestCluster.waitUntil("the restarted gateway's result", () -> sendRequest(cluster, "team-1999", key).body().contains(expectedOutput));
-            TestCluster.waitUntil("404 for the deleted model", () -> sendRequest(cluster, "team-1000", key).statusCode() == 404);
+            TestCluster.waitUntil(
+                    "the restarted gateway's result",
+                    () -> sendRequest(cluster, "team-1999", key).body().contains(expectedOutput));
+            TestCluster.waitUntil(
+                    "404 for the deleted model",
+                    () -> sendRequest(cluster, "team-1000", key).statusCode() == 404);
         }
     }
 }

@@ -1,7 +1,7 @@
 package com.dinvale.modelpool.cli.admin;
-import java.util.stream.Stream;
 
 import com.dinvale.modelpool.client.admin.AdminClient;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
@@ -39,7 +39,12 @@ final class CredentialCommands {
                 page.path(collection).forEach(entries::add);
                 after = page.path("next").stringValue(null);
             }
-            printTable(all, collection, Stream.of(parent.listColumns()).filter(column -> entries.isEmpty() || entries.findValue(column) != null).toArray(String[]::new));
+            printTable(
+                    all,
+                    collection,
+                    Stream.of(parent.listColumns())
+                            .filter(column -> entries.isEmpty() || entries.findValue(column) != null)
+                            .toArray(String[]::new));
         }
     }
 

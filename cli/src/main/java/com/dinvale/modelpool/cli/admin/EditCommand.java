@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -76,12 +77,34 @@ public abstract class EditCommand extends ChangeCommand {
                         name == null || model.getName().equals(name) ? dropInvalidCanary(edit.apply(model)) : model)
                 .toList();
         checkEdit(client, pool.models(), models);
-        return sendChange(
+        List<ModelPolicy> changed = IntStream.range(0, models.size())
+                .filter(index -> !models.get(index).equals(pool.models().get(index)))
+                .mapToObj(models::get)
+                .toList();
+        // A merge does not conflict with the changes of other models, of which a large pool always has some.
+        AdminReply reply = sendChange(
                 client,
-                "/v1/pool",
-                new PoolFile(pool.revision(), models, pool.tenants()).formatJson(),
+                "/v1/pool?merge",
+                new PoolFile(pool.revision(), changed, List.of()).formatJson(),
                 pool.revision(),
                 options);
+        if (reply.status() == 400) {
+            // A leader of 0.4.0 cannot merge.
+            return sendChange(
+                    client,
+                    "/v1/pool",
+                    new PoolFile(pool.revision(), models, pool.tenants()).formatJson(),
+                    pool.revision(),
+                    options);
+        }
+        if (reply.status() == 200
+                && !changed.isEmpty()
+                && !dryRun
+                && reply.parseJson().path("revision").asLong() > pool.revision().orElse(0) + 1) {
+            // One of those changes may have given another model something to edit.
+            repeatWhileStale(() -> editPool(client, name, options, edit));
+        }
+        return reply;
     }
 
     private AdminReply editModel(

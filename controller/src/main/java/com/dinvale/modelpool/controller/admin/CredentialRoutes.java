@@ -1,5 +1,4 @@
 package com.dinvale.modelpool.controller.admin;
-import com.fasterxml.jackson.annotation.JsonInclude;
 
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -14,6 +13,7 @@ import com.dinvale.modelpool.api.proto.TokenScope;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.TokenScopes;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
@@ -45,7 +45,8 @@ public final class CredentialRoutes {
     private boolean upgraded;
 
     /** The fields after {@code role} are null for a token that is not limited to some models. */
-    @JsonInclude(JsonInclude.Include.NON_NULL) record TokenView(
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record TokenView(
             String name,
             String role,
             @Nullable List<String> models,
@@ -67,9 +68,15 @@ public final class CredentialRoutes {
         }
     }
 
-    @JsonInclude(JsonInclude.Include.NON_NULL) record KeysView(List<KeyView> keys, @Nullable String next) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record KeysView(List<KeyView> keys, @Nullable String next) {}
 
-    record KeyView(String name, List<String> models, String tenant, boolean anyTenant) {}
+    /** Without {@code tenant}, the key's name is its tenant. */
+    record KeyView(
+            String name,
+            List<String> models,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String tenant,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean anyTenant) {}
 
     /** {@code memberPoller} is as for {@link SchemaCheck#checkMembers}, and runs on {@code executor}. */
     public CredentialRoutes(
@@ -120,7 +127,7 @@ public final class CredentialRoutes {
                                     .map(key -> new KeyView(
                                             key.getName(),
                                             List.copyOf(key.getModelsList()),
-                                            key.getTenant().isEmpty() ? key.getName() : key.getTenant(),
+                                            key.getTenant(),
                                             key.getAnyTenant()))
                                     .toList(),
                             page.next());

@@ -76,7 +76,8 @@ public final class PoolRoutes {
         }
     }
 
-    @JsonInclude(JsonInclude.Include.NON_NULL) record ModelsView(
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record ModelsView(
             long revision,
             List<Map<String, Object>> models,
             @Nullable String next) {}

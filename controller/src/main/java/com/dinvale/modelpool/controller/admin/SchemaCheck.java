@@ -14,6 +14,9 @@ import java.util.function.Supplier;
 final class SchemaCheck {
     private static final int LARGE_POOL_VERSION = 2;
 
+    /** A larger change may need several log entries once its manifest hashes and rollout records have been added. */
+    private static final long MAX_COMPATIBLE_BYTES = 8 << 20;
+
     private SchemaCheck() {}
 
     /** Calls {@code poller}, which blocks and returns each node's schema version, only if {@code models} adds a setting that not every release knows. */
@@ -36,6 +39,10 @@ final class SchemaCheck {
                         > PolicySnapshot.MAX_COMPATIBLE_MODELS) {
             versionsByPath.put(
                     "a pool of over " + PolicySnapshot.MAX_COMPATIBLE_MODELS + " models", LARGE_POOL_VERSION);
+        }
+        if (current.getModelCount() <= PolicySnapshot.MAX_COMPATIBLE_MODELS
+                && models.stream().mapToLong(ModelPolicy::getSerializedSize).sum() > MAX_COMPATIBLE_BYTES) {
+            versionsByPath.put("a change of over " + MAX_COMPATIBLE_BYTES + " bytes", LARGE_POOL_VERSION);
         }
         checkVersions(versionsByPath, poller);
     }

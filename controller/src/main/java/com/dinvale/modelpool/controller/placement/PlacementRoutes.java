@@ -1,5 +1,4 @@
 package com.dinvale.modelpool.controller.placement;
-import com.fasterxml.jackson.annotation.JsonInclude;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.Policy;
@@ -16,6 +15,7 @@ import com.dinvale.modelpool.core.placement.ModelView;
 import com.dinvale.modelpool.core.placement.Planner;
 import com.dinvale.modelpool.core.placement.ZoneRisk;
 import com.dinvale.modelpool.core.policy.Author;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -56,7 +56,8 @@ final class PlacementRoutes {
 
     record CordonReply(long revision, List<String> workers) {}
 
-    @JsonInclude(JsonInclude.Include.NON_NULL) record ModelsView(
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record ModelsView(
             int modelCount,
             Iterator<ModelView> models,
             @Nullable String next) {}

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** The leader's side of coordination, for one term: it renews leases, registers gateways and acknowledges changes. */
@@ -238,20 +239,25 @@ public final class LeaseAuthority {
 
     private void completeAcknowledgements() {
         if (!acknowledgements.isEmpty()) {
+            long appliedRevision = computeBlockingRevision();
+            Predicate<Acknowledgement> complete = acknowledgement -> acknowledgement.revision() <= appliedRevision
+                    && acknowledgement.fencedRevision() <= log.getFencedRevision();
             List<Acknowledgement> completed =
-                    acknowledgements.stream().filter(this::isComplete).toList();
-            acknowledgements.removeAll(completed);
+                    acknowledgements.stream().filter(complete).toList();
+            acknowledgements.removeIf(complete);
             completed.forEach(acknowledgement -> acknowledgement.callback().run());
         }
     }
 
-    private boolean isComplete(Acknowledgement acknowledgement) {
-        List<GatewayMember> members = GatewayMembers.listVoters(log.getPolicy().getGatewaysList());
-        long appliedCount = members.stream()
-                .filter(member -> getAppliedRevision(member) >= acknowledgement.revision())
-                .count();
-        return log.getFencedRevision() >= acknowledgement.fencedRevision()
-                && appliedCount >= Quorums.getBlockingSize(members.size());
+    /** Returns the highest revision that a blocking set of the voters has applied. */
+    private long computeBlockingRevision() {
+        long[] revisions = GatewayMembers.listVoters(log.getPolicy().getGatewaysList()).stream()
+                .mapToLong(this::getAppliedRevision)
+                .sorted()
+                .toArray();
+        return revisions.length == 0
+                ? Long.MAX_VALUE
+                : revisions[revisions.length - Quorums.getBlockingSize(revisions.length)];
     }
 
     private long getAppliedRevision(GatewayMember member) {

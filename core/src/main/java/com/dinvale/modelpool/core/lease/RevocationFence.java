@@ -71,23 +71,16 @@ final class RevocationFence {
     /** Checks the targets against the probe sent at {@code probeNanos}, and probes again if that could complete one. */
     void advanceFence(long probeNanos) {
 
-        for (long revision : targetRevisions.descendingSet()) {
-            if (isFenced(revision, probeNanos, probeNanos)) {
-                provenRevision = revision;
-                break;
-            }
-        }
+        provenRevision = Math.max(provenRevision, findLastFenced(probeNanos, probeNanos));
         targetRevisions.headSet(provenRevision, true).clear();
         long nowNanos = clock.getNanos();
-        for (long revision : targetRevisions) {
-            if (isFenced(revision, nowNanos, 0)
-                    && (nowNanos - lastProbeNanos > THRESHOLDS.probeIntervalNanos()
-                            || !isFenced(revision, lastProbeNanos, 0))) {
-                lastProbeNanos = nowNanos;
-                broadcast.accept(LeaseReplyMessage.newBuilder()
-                        .setProbe(FenceProbe.newBuilder().setTerm(log.getTerm()).setClockNanos(nowNanos)));
-                break;
-            }
+        long provable = findLastFenced(nowNanos, 0);
+        if (provable > 0
+                && (nowNanos - lastProbeNanos > THRESHOLDS.probeIntervalNanos()
+                        || !isFenced(provable, lastProbeNanos, 0))) {
+            lastProbeNanos = nowNanos;
+            broadcast.accept(LeaseReplyMessage.newBuilder()
+                    .setProbe(FenceProbe.newBuilder().setTerm(log.getTerm()).setClockNanos(nowNanos)));
         }
         if (!committing && provenRevision > log.getFencedRevision()) {
             committing = true;
@@ -98,6 +91,18 @@ final class RevocationFence {
                 }
             });
         }
+    }
+
+    /** Returns 0 if no target is fenced. Hundreds can wait for a silent gateway, and none is fenced before a lower one. */
+    private long findLastFenced(long atNanos, long minProbedNanos) {
+        long lastRevision = 0;
+        for (long revision : targetRevisions) {
+            if (!isFenced(revision, atNanos, minProbedNanos)) {
+                break;
+            }
+            lastRevision = revision;
+        }
+        return lastRevision;
     }
 
     private boolean isFenced(long revision, long atNanos, long minProbedNanos) {

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.gateway.telemetry;
 
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class AccessLog implements Consumer<CallRecord> {
     static final int MAX_LINES_PER_SECOND = 20;
+    /** Further models without a reserve share one limit, which bounds the lines and the memory in a large pool. */
+    private static final int MAX_OWN_LIMITS = 256;
+
     private static final Logger LOG = LoggerFactory.getLogger(AccessLog.class);
 
     /** Counts the lines of the current second. */
@@ -73,12 +78,21 @@ public final class AccessLog implements Consumer<CallRecord> {
         if (!notable && ThreadLocalRandom.current().nextDouble() >= sampleRatio) {
             return;
         }
-        long omittedCount = (notable ? notableLimits : sampleLimits)
-                .computeIfAbsent(model == null ? "" : model.getName(), name -> new RateLimit())
+        Map<String, RateLimit> limits = notable ? notableLimits : sampleLimits;
+        long omittedCount = limits.computeIfAbsent(selectLimitName(limits, model), name -> new RateLimit())
                 .tryAcquire(TimeUnit.NANOSECONDS.toSeconds(clock.getAsLong()));
         if (omittedCount >= 0) {
             writer.accept(listFields(call, omittedCount));
         }
+    }
+
+    private static String selectLimitName(Map<String, RateLimit> limits, @Nullable ModelPolicy model) {
+        if (model == null) {
+            return "";
+        }
+        return limits.size() < MAX_OWN_LIMITS || PolicySnapshot.hasReserve(model) || limits.containsKey(model.getName())
+                ? model.getName()
+                : "*";
     }
 
     private static Map<String, Object> listFields(CallRecord call, long omittedCount) {
