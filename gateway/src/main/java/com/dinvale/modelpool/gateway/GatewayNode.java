@@ -49,7 +49,7 @@ public final class GatewayNode implements RunningNode {
     }
 
     static GatewayNode start(NodeSettings node, GatewaySettings settings, Executor warmUpExecutor) {
-        NodeLoop loop = new NodeLoop("gateway");
+        NodeLoop loop = new NodeLoop("gateway", Thread.MAX_PRIORITY);
         IoLoops ioLoops = IoLoops.startLoops(loop, settings.criticalIoThreads(), settings.bulkIoThreads());
         try {
             return new GatewayNode(loop, ioLoops, node, settings, warmUpExecutor);

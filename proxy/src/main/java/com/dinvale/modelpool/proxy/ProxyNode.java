@@ -64,7 +64,8 @@ public final class ProxyNode implements RunningNode {
         List<NodeLoop> loops = Stream.concat(
                         Stream.of("proxy-accept", "proxy-critical", "proxy-shared"),
                         Collections.nCopies(settings.bulkThreadCount(), "proxy-bulk").stream())
-                .map(NodeLoop::new)
+                .map(name ->
+                        new NodeLoop(name, name.equals("proxy-critical") ? Thread.MAX_PRIORITY : Thread.NORM_PRIORITY))
                 .toList();
         try {
             return new ProxyNode(settings, loops);

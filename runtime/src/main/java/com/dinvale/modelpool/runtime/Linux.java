@@ -8,7 +8,6 @@ import com.dinvale.modelpool.api.Libc;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Collection;
@@ -26,11 +25,6 @@ public final class Linux {
     private static final int WNOHANG = 1;
     private static final int PR_SET_CHILD_SUBREAPER = 36;
     private static final int PR_SET_TIMERSLACK = 29;
-    private static final int SYS_SCHED_SETATTR = System.getProperty("os.arch").equals("amd64") ? 314 : 274;
-    private static final int SCHED_ATTR_BYTES = 48;
-    private static final int SCHED_OTHER = 0;
-    private static final int SCHED_IDLE = 5;
-    private static final long SCHED_FLAG_RESET_ON_FORK = 1;
     private static final int PRIO_PROCESS = 0;
     private static final int MIN_NICE = -20;
 
@@ -49,7 +43,6 @@ public final class Linux {
     private static final MemorySegment KILL = findFunction("kill");
     private static final MemorySegment SCHED_GETAFFINITY = findFunction("sched_getaffinity");
     private static final MemorySegment SCHED_SETAFFINITY = findFunction("sched_setaffinity");
-    private static final MemorySegment SYSCALL = findFunction("syscall");
 
     private Linux() {}
 
@@ -148,28 +141,6 @@ public final class Linux {
                 applied &= callFunction(SCHED_SETAFFINITY, threadId, mask.byteSize(), mask.address()) == 0;
             }
             return applied;
-        }
-    }
-
-    /**
-     * Sets a thread's policy ({@code SCHED_IDLE} or the normal one), nice value and time slice. Returns false if it has
-     * exited, or lacks the privilege to raise its priority. What the thread starts does not inherit a negative {@code nice}.
-     *
-     * @param sliceNanos 0 is the default. From Linux 6.12, a thread that wakes preempts one with a longer slice.
-     */
-    public static boolean setScheduling(int threadId, boolean idle, int nice, long sliceNanos) {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
-            // The fields size, sched_policy, sched_flags, sched_nice and sched_runtime of struct sched_attr.
-            attributes
-                    .asByteBuffer()
-                    .order(ByteOrder.nativeOrder())
-                    .putInt(0, SCHED_ATTR_BYTES)
-                    .putInt(4, idle ? SCHED_IDLE : SCHED_OTHER)
-                    .putLong(8, nice < 0 ? SCHED_FLAG_RESET_ON_FORK : 0)
-                    .putInt(16, nice)
-                    .putLong(24, sliceNanos);
-            return callFunction(SYSCALL, SYS_SCHED_SETATTR, threadId, attributes.address()) == 0;
         }
     }
 

@@ -31,7 +31,7 @@ public final class IoLoops implements AutoCloseable {
         List<NodeLoop> bulk =
                 bulkCount == 0 ? List.of(mainLoop) : createLoops("bulk-" + purpose, bulkCount, Thread.MIN_PRIORITY);
         return new IoLoops(
-                criticalCount == 0 ? bulk : createLoops("critical-" + purpose, criticalCount, Thread.NORM_PRIORITY),
+                criticalCount == 0 ? bulk : createLoops("critical-" + purpose, criticalCount, Thread.MAX_PRIORITY),
                 bulk);
     }
 

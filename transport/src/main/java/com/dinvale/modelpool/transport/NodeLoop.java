@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.transport;
 
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.ThreadScheduling;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -43,9 +44,13 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
         this(threadName, Thread.NORM_PRIORITY);
     }
 
-    /** {@code threadPriority} takes effect only in a JVM with {@code -XX:ThreadPriorityPolicy=1}. */
+    /** {@code threadPriority} takes effect only in a JVM with {@code -XX:ThreadPriorityPolicy=1}, apart from
+     * {@link Thread#MAX_PRIORITY}, which ranks the thread with a worker's critical ones (journal/relay-priority.md). */
     public NodeLoop(String threadName, int threadPriority) {
         eventLoop = new TimedEventLoop(new DefaultThreadFactory(threadName, true, threadPriority));
+        if (threadPriority == Thread.MAX_PRIORITY) {
+            execute(ThreadScheduling::raiseCurrentThread);
+        }
     }
 
     public EventLoop getEventLoop() {

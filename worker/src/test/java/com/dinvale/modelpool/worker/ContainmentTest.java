@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.ThreadScheduling;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.Progress;
@@ -327,7 +328,7 @@ class ContainmentTest {
         for (int threadId : ProcessTree.listThreads(pid)) {
             Linux.setAffinity(threadId, oneCpu);
             if (ProcessTree.readFile(threadId, "comm").startsWith("memory-monitor")) {
-                assertThat(Linux.setScheduling(threadId, /* idle= */ true, 0, 0))
+                assertThat(ThreadScheduling.setScheduling(threadId, /* idle= */ true, 0, 0))
                         .isTrue();
             }
         }

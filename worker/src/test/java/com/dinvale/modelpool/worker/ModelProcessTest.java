@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.ThreadScheduling;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
@@ -332,7 +333,7 @@ class ModelProcessTest {
                 .toFile()
                 .list()) {
             Linux.setAffinity(Integer.parseInt(threadId), cpu);
-            Linux.setScheduling(Integer.parseInt(threadId), false, 19, 0);
+            ThreadScheduling.setScheduling(Integer.parseInt(threadId), false, 19, 0);
         }
         // At nice 19 beside a spinning thread, the request needs about 7 s; the hang timeout is 2 s.
         long endNanos = System.nanoTime() + 4_000_000_000L;

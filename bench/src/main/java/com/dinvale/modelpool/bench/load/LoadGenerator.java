@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.bench.load;
 
+import com.dinvale.modelpool.api.ThreadScheduling;
 import com.dinvale.modelpool.bench.history.HistoryWriter;
 import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.scenario.Protocol;
@@ -69,6 +70,8 @@ public final class LoadGenerator implements AutoCloseable {
                 int stream = loops.size();
                 loops.add(new MultiThreadIoEventLoopGroup(
                         1, new DefaultThreadFactory("load-" + trafficIndex, true), EpollIoHandler.newFactory()));
+                // The clients stand for other machines, so the pool must not starve them.
+                loops.getLast().execute(ThreadScheduling::raiseCurrentThread);
                 services.add(new ClientService(
                         context,
                         trafficIndex,

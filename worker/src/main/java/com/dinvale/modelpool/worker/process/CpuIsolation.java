@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.worker.process;
 
+import com.dinvale.modelpool.api.ThreadScheduling;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.runtime.ProcessTree;
@@ -76,7 +77,8 @@ public final class CpuIsolation {
         // The trial needs a thread of its own, which may keep the low priority.
         promotesThreads = mode == Mode.NONE
                 || CompletableFuture.supplyAsync(
-                                () -> Linux.setScheduling(0, false, 1, 0) && Linux.setScheduling(0, false, 0, 0),
+                                () -> ThreadScheduling.setScheduling(0, false, 1, 0)
+                                        && ThreadScheduling.setScheduling(0, false, 0, 0),
                                 Thread.ofPlatform()::start)
                         .join();
     }

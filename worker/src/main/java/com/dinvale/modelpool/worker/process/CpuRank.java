@@ -1,7 +1,7 @@
 package com.dinvale.modelpool.worker.process;
 
+import com.dinvale.modelpool.api.ThreadScheduling;
 import com.dinvale.modelpool.api.proto.Priority;
-import com.dinvale.modelpool.runtime.Linux;
 
 /**
  * A thread's nice value and time slice. From Linux 6.12, a thread that wakes preempts one with a longer slice, which
@@ -9,7 +9,7 @@ import com.dinvale.modelpool.runtime.Linux;
  */
 enum CpuRank {
     /** The worker's event loop and the ready critical models. */
-    CRITICAL(-10, -10, 500_000),
+    CRITICAL(ThreadScheduling.CRITICAL_NICE, ThreadScheduling.CRITICAL_NICE, ThreadScheduling.CRITICAL_SLICE_NANOS),
     /** The loads of critical models, and the JVM's own threads. */
     NORMAL(0, 0, 0),
     /** The worker's compilers, which hold locks that its event loop needs (journal/start-permits.md). */
@@ -50,7 +50,7 @@ enum CpuRank {
     /** Without the privilege for a negative nice value, uses 0. Returns false if the thread keeps a lower priority. */
     boolean applyTo(int threadId, Scale scale) {
         int nice = scale == Scale.GRADED ? gradedNice : equalNice;
-        return Linux.setScheduling(threadId, scale == Scale.IDLE && nice > 0, nice, sliceNanos)
-                || (nice < 0 && Linux.setScheduling(threadId, false, 0, sliceNanos));
+        return ThreadScheduling.setScheduling(threadId, scale == Scale.IDLE && nice > 0, nice, sliceNanos)
+                || (nice < 0 && ThreadScheduling.setScheduling(threadId, false, 0, sliceNanos));
     }
 }

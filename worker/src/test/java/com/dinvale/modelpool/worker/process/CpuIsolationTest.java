@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.Libc;
+import com.dinvale.modelpool.api.ThreadScheduling;
 import com.dinvale.modelpool.api.proto.Priority;
-import com.dinvale.modelpool.runtime.Linux;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,7 +73,7 @@ class CpuIsolationTest {
                 "RLIMIT_NICE permits it");
         try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
             thread.execute(CpuIsolationTest::dropCapabilities);
-            thread.execute(() -> Linux.setScheduling(0, false, 5, 0));
+            thread.execute(() -> ThreadScheduling.setScheduling(0, false, 5, 0));
 
             assertThat(thread.submit(() -> new CpuIsolation(CpuIsolation.Mode.NICE, 1, 0).canPromoteThreads())
                             .get())
