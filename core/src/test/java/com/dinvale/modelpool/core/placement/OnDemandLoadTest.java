@@ -183,6 +183,24 @@ class OnDemandLoadTest {
     }
 
     @Test
+    void firstReplicaIsInTheZoneOfItsRequest() {
+        List<String> names = listNames("model-", 10);
+        pool.addWorkers(
+                3, SimulatedPool.createSpec(2, 3072, 8).toBuilder().setZone("near").build());
+        startPool(
+                6, SimulatedPool.createSpec(2, 3072, 8).toBuilder().setZone("far").build(), names);
+        pool.updatePolicy(policy -> policy.getGatewaysBuilder(0).setZone("near"));
+
+        startScan(names, 10);
+        pool.advanceSeconds(2);
+
+        assertThat(names)
+                .flatMap(pool::listHolders)
+                .hasSize(10)
+                .allMatch(worker -> worker.spec.getZone().equals("near"));
+    }
+
+    @Test
     void victimIsTheReplicaThatLoadsFastest() {
         startPool(1, 2, List.of("slow", "fast", "cold"));
         pool.loadNanos = 2000 * MILLISECOND;

@@ -160,13 +160,13 @@ public final class VictimSelector {
         return justified ? new Selection(selected, cost) : null;
     }
 
-    /** Returns the evictable replicas that reduce {@code excess}, or a sample of the standby ones among them that covers it. */
+    /** Returns the evictable replicas that reduce {@code excess}, or a sample of the standby and idle ones among them that covers it. */
     private PriorityQueue<Victim> listCandidates(Occupancy occupancy, @Nullable Replica conflict, Footprint excess) {
         PriorityQueue<Victim> candidates = new PriorityQueue<>(EVICTION_ORDER);
         List<Replica> replicas = occupancy.getReplicas();
         boolean cacheLimited = occupancy.getWorker().getSpec().getMaxArtifactBytes() > 0;
         Footprint uncovered = excess;
-        int standbyCount = 0;
+        int unusedCount = 0;
         int offset = request.model().getName().hashCode();
         for (int index = 0; index < replicas.size(); index++) {
             Replica replica = WorkerSampler.selectScattered(replicas, offset, index);
@@ -180,9 +180,9 @@ public final class VictimSelector {
             double value = kind == Kind.BUSY ? computeBusyCost(replica) : estimateValue(replica.getModel());
             boolean bySize = kind != Kind.BUSY && excess.memoryBytes() > 0;
             candidates.add(new Victim(replica, kind, value, bySize ? value / replica.getMemoryBytes() : value));
-            if (kind == Kind.STANDBY && !cacheLimited) {
+            if (kind.compareTo(Kind.IDLE) <= 0 && !cacheLimited) {
                 uncovered = uncovered.minus(replica.getFootprint());
-                if (++standbyCount >= WORK.victimSampleSize() && !uncovered.isPositive()) {
+                if (++unusedCount >= WORK.victimSampleSize() && !uncovered.isPositive()) {
                     break;
                 }
             }

@@ -37,6 +37,7 @@ final class WorkerSearch {
     private int remainingLoadCount;
     private int remainingRoundCount;
     private double suppliedSlots;
+    private boolean placed;
     private boolean deferred;
     private boolean failing;
     /** A worker was not considered for lack of budget. */
@@ -135,6 +136,7 @@ final class WorkerSearch {
             suppliedSlots += sharedSlots;
             zones.addSlots(candidate.occupancy().getWorker(), sharedSlots);
             applyCandidate(candidate);
+            placed = true;
             remaining = remaining.subtractReplica(sharedSlots);
         }
         return remaining;
@@ -145,7 +147,7 @@ final class WorkerSearch {
             CandidateScorer.Candidate ranked = candidates.remove();
             // Earlier evictions may have made this worker's victims more valuable.
             CandidateScorer.Candidate current =
-                    scorer.evaluateWorker(ranked.occupancy(), remainingLoadCount > 0, suppliedSlots);
+                    placed ? scorer.evaluateWorker(ranked.occupancy(), remainingLoadCount > 0, suppliedSlots) : ranked;
             if (current != null && current.cost() > ranked.cost() + 1) {
                 candidates.add(current);
             } else if (current != null && current.existing() == null && isBudgetSpent()) {

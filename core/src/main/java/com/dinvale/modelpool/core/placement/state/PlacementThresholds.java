@@ -184,7 +184,7 @@ public final class PlacementThresholds {
      * @param roundNanos the period of planning rounds, and the time that the searches of one round may take
      * @param loadsPerRound bounds the duration of a round
      * @param sampleSize feasible workers among which a search for few loads chooses, so that its cost does not grow with the pool
-     * @param victimSampleSize the standby replicas of one worker among which a victim is chosen
+     * @param victimSampleSize the standby and idle replicas of one worker among which a victim is chosen
      * @param retryNanos least delay after a search that found no worker, and the period of background planning
      * @param retryNanosPerVisit failed searches visit at most one worker per this time, so they never use up the rounds
      * @param prefetchVisitsPerRound the workers and copies that one round visits to plan prefetches
