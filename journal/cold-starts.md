@@ -76,6 +76,8 @@ The choice of value matters little. What mattered was which replicas may be evic
 | Only if its rate times its load time is below 1 | That stops, but a client that sends 100 requests to each of 4 models in turn is refused from its second cycle |
 | **After a pause of its load time; whatever its requests, unless a scan's replica is about to be free** | Neither fault |
 
+A system test then showed six models with a deadline below their load time evicting one another 215 ms after each load, before any request had used it. Early eviction is now limited to models whose reload fits their deadline.
+
 An evicted model forgets its demand until its next request. Otherwise the 5 s for which a request counts as demand would load it again.
 
 ## Scans

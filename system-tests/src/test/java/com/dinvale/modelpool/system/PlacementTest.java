@@ -303,7 +303,8 @@ class PlacementTest {
         StringBuilder pool =
                 new StringBuilder("models:\n" + formatModel("pinned", 3, cluster.pushModel("pinned", 2, 0)));
         for (int index = 0; index < 6; index++) {
-            pool.append(formatModel("small-" + index, 0, cluster.pushModel("small-" + index, 2, 0))
+            // A model that loads within its deadline loses no request by an eviction, and has no minimum residency.
+            pool.append(formatModel("small-" + index, 0, cluster.pushModel("small-" + index, 2, 250))
                     .replace("30s", "200ms"));
         }
         cluster.applyPool(pool.toString());

@@ -105,6 +105,20 @@ class OnDemandLoadTest {
     }
 
     @Test
+    void modelsThatLoadForLongerThanTheirDeadlineKeepTheirReplicas() {
+        List<String> names = listNames("model-", 6);
+        startPool(1, 3, List.of());
+        addModels(names, model -> model.setDeadlineNanos(LOAD_NANOS / 2));
+
+        List<Reply> replies = startScan(
+                IntStream.range(0, 120).mapToObj(index -> names.get(index % 6)).toList(), 4);
+        pool.advanceSeconds(30);
+
+        assertThat(replies).filteredOn(Reply::isSuccess).hasSizeGreaterThan(50);
+        assertThat(pool.evictionCount).isZero();
+    }
+
+    @Test
     void coldRequestBesideBusyReplicasEndsLongBeforeItsDeadline() {
         startPool(1, 2, List.of("busy-0", "busy-1", "cold"));
         startClient(listNames("busy-", 2), 50);

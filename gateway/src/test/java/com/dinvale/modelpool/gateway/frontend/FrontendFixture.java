@@ -40,6 +40,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * A front end before a scripted backend. Model "echo" returns its inputs, "hold" keeps them until released, "expand"
@@ -75,6 +76,8 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
 
     volatile boolean failingAttempts;
     volatile boolean holdsEveryModel;
+    /** Ends each wait for a signature, in a later event. */
+    volatile Failure signatureRefusal;
     /** If set, what threads other than the routing loop read, as just before that loop applies a newer policy. */
     volatile PolicySnapshot policyOnIoThreads;
 
@@ -292,6 +295,11 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     @Override
     public boolean isModelReady(String modelName, String digest) {
         return modelName.equals("echo");
+    }
+
+    @Override
+    public void awaitSignature(String modelName, String digest, Consumer<Failure> onEnded) {
+        loop.execute(() -> onEnded.accept(signatureRefusal));
     }
 
     @Override

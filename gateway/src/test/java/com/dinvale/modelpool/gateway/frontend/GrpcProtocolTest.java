@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.gateway.frontend.RawGrpcClient.frameMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.health.HealthCheckRequest;
@@ -291,6 +292,20 @@ class GrpcProtocolTest {
         }
         InferParameter zero = InferParameter.newBuilder().setInt64Param(0).build();
         assertThat(client.callMethod("ModelInfer", createRequest("echo", TEXT).putParameters("sequence_id", zero))
+                        .trailers())
+                .containsEntry("grpc-status", "0");
+    }
+
+    @Test
+    void metadataOfAModelThatCannotLoadIsRefused() throws IOException {
+        fixture.signatureRefusal = new Failure(Reason.MODEL_LOADING, "MODEL_LOADING: no room", "", 1000);
+
+        for (String method : List.of("ModelMetadata", "ModelConfig")) {
+            assertThat(client.callMethod(method, ModelMetadataRequest.newBuilder().setName("echo"))
+                            .trailers())
+                    .containsEntry("grpc-status", "8");
+        }
+        assertThat(client.callMethod("ModelReady", ModelReadyRequest.newBuilder().setName("echo"))
                         .trailers())
                 .containsEntry("grpc-status", "0");
     }

@@ -3,12 +3,14 @@ package com.dinvale.modelpool.gateway.frontend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
@@ -291,5 +293,18 @@ class RestProtocolTest {
                 .contains("takes POST");
         assertThat(fixture.send(fixture.createRequest("/metrics")).body())
                 .contains("modelpool_gateway_buffered_bytes", "modelpool_gateway_slow_clients_total");
+    }
+
+    @Test
+    void callsThatNeedTheTensorsOfAModelThatCannotLoadAreRefused() throws Exception {
+        fixture.signatureRefusal = new Failure(Reason.MODEL_LOADING, "MODEL_LOADING: no room", "", 1000);
+
+        assertThat(List.of(
+                        fixture.createRequest("/v2/models/echo"),
+                        fixture.createRequest("/v2/models/echo/config"),
+                        fixture.createRequest("/v2/models/echo/infer")
+                                .header(RestApi.JSON_LENGTH_HEADER, "0")
+                                .POST(HttpRequest.BodyPublishers.ofByteArray(new byte[4]))))
+                .allSatisfy(request -> assertThat(fixture.send(request).statusCode()).isEqualTo(429));
     }
 }

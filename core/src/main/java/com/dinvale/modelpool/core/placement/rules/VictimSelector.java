@@ -245,7 +245,9 @@ public final class VictimSelector {
         // By then the gateways have sent the requests that waited for the load, and would have reported further ones.
         long quietNanos = LIVENESS.propagationNanos() + model.getSlots().getServiceNanos();
         long idleNanos = Math.max(quietNanos, reuse.getSessionTimeoutNanos());
-        if (silentNanos >= idleNanos) {
+        // The next request of a model that loads for longer than its deadline would fail, so its replica stays.
+        boolean reloadable = state.estimateLoadNanos(model) < model.getPolicy().getDeadlineNanos();
+        if (reloadable && silentNanos >= idleNanos) {
             return Kind.IDLE;
         }
         double requestCount = model.getDemand().countRecentRequests(nowNanos);
@@ -253,7 +255,7 @@ public final class VictimSelector {
             return Kind.RARE;
         }
         ReplicaRequest.ColdStart coldStart = request.coldStart();
-        if (coldStart == null) {
+        if (coldStart == null || !reloadable) {
             return null;
         }
         boolean yields = (requestCount <= maxRareCount || coldStart.evictsBusyReplicas())
