@@ -301,11 +301,13 @@ class GrpcProtocolTest {
         fixture.signatureRefusal = new Failure(Reason.MODEL_LOADING, "MODEL_LOADING: no room", "", 1000);
 
         for (String method : List.of("ModelMetadata", "ModelConfig")) {
-            assertThat(client.callMethod(method, ModelMetadataRequest.newBuilder().setName("echo"))
+            assertThat(client.callMethod(
+                                    method, ModelMetadataRequest.newBuilder().setName("echo"))
                             .trailers())
                     .containsEntry("grpc-status", "8");
         }
-        assertThat(client.callMethod("ModelReady", ModelReadyRequest.newBuilder().setName("echo"))
+        assertThat(client.callMethod(
+                                "ModelReady", ModelReadyRequest.newBuilder().setName("echo"))
                         .trailers())
                 .containsEntry("grpc-status", "0");
     }

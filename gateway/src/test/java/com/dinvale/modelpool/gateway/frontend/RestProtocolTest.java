@@ -305,6 +305,7 @@ class RestProtocolTest {
                         fixture.createRequest("/v2/models/echo/infer")
                                 .header(RestApi.JSON_LENGTH_HEADER, "0")
                                 .POST(HttpRequest.BodyPublishers.ofByteArray(new byte[4]))))
-                .allSatisfy(request -> assertThat(fixture.send(request).statusCode()).isEqualTo(429));
+                .allSatisfy(request ->
+                        assertThat(fixture.send(request).statusCode()).isEqualTo(429));
     }
 }

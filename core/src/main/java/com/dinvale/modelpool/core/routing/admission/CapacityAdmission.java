@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHO
 
 import com.dinvale.modelpool.api.Durations;
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.core.routing.overload.CpuClaim;
@@ -372,7 +373,9 @@ public final class CapacityAdmission {
         if (model.isCritical() && !loads.isLoading()) {
             return refuse("has no ready replica");
         }
-        long loadNanos = loads.estimateRemainingNanos(nowNanos);
+        // Other models' loads, which may have started a process, say nothing about one into a shared process.
+        long loadNanos =
+                !loads.hasLoaded() && ProcessSharing.mayShare(policy) ? 0 : loads.estimateRemainingNanos(nowNanos);
         String block = loads.describeBlock(nowNanos);
         if (block != null) {
             return refuseUntilLoaded(block, Math.max(THRESHOLDS.recheckNanos(), loadNanos));

@@ -77,6 +77,10 @@ public final class LoadTracker {
         }
     }
 
+    boolean hasLoaded() {
+        return shortestLoadNanos > 0;
+    }
+
     int getLoadingCount() {
         return loadingCount;
     }
