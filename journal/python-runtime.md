@@ -17,6 +17,7 @@ archive. HTTP is replaced by frames that carry the pool's own tensor encoding, a
 | If the load leaves a thread or a descriptor, each interpreter loads for itself | Always forking gives wrong answers: forks share a file's offset, so a `seek` and a `read` of two requests mix. A thread pool without its threads may hang |
 | A cancelled request's interpreter is killed, after the time that a replacement takes | An exception from a signal handler does not stop native code, and can leave the model's state half changed for later requests. Killing at once would turn every lost hedge into a fork |
 | The worker knows how many interpreters fit, and queues the rest | A request that waited inside the process would hold a slot. With [pipelines](pipelines.md), that deadlocks against parents that need the slot to end |
+| Beyond the memory limit, the largest interpreter is killed, and the others' mean size sets their number | Killing the replica, as for a program, would repeat itself: forks copy the pages of the objects that they touch, so a model that fits once may not fit once for each slot |
 | The adapter copies each input | Tensors in a frame are not aligned, and libraries expect writable, aligned arrays |
 
 A model that is one file reaches the adapter as its standard input and stays in memory, so no unverified copy on the disk exists.

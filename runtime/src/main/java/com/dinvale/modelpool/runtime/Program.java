@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,7 @@ final class Program {
     private volatile boolean cpuBudgetExhausted;
 
     private volatile boolean monitorIdle;
+    private volatile BooleanSupplier memoryReclaimer = () -> false;
 
     /** From then on, the program's output may quote its inputs. */
     private volatile boolean serving;
@@ -132,6 +134,11 @@ final class Program {
 
     void removeInputs(long byteCount) {
         memory.removeInputs(byteCount);
+    }
+
+    /** {@code reclaimer} runs on the monitor when the limit is exceeded. Unless it returns true, this process exits. */
+    void setMemoryReclaimer(BooleanSupplier reclaimer) {
+        memoryReclaimer = reclaimer;
     }
 
     ProgramMeter.Shares getShares() {
@@ -248,14 +255,14 @@ final class Program {
         }
         livePids = live;
         long roomBytes = memory.measureRoomBytes(pids, statuses, treeCpuNanos);
-        if (roomBytes < 0) {
+        if (roomBytes < 0 && !memoryReclaimer.getAsBoolean()) {
             ReplicaExit.exitProcess(
                     ModelProtocol.OUT_OF_MEMORY_STATUS, "it had " + (memory.getUsedBytes() >> 20) + " MiB resident");
         }
-        return roomBytes;
+        return Math.max(0, roomBytes);
     }
 
-    private static boolean isLive(String status) {
+    static boolean isLive(String status) {
         return !status.isEmpty() && !status.contains("\nState:\tZ");
     }
 

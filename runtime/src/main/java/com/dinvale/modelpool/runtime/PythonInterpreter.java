@@ -94,6 +94,7 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
 
     private boolean killed;
     private long requestCount;
+    private volatile boolean outOfMemory;
 
     /** Takes ownership of {@code socket}. */
     PythonInterpreter(UnixSocket socket) {
@@ -143,6 +144,20 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         if (number == runningNumber && number != 0) {
             killProcess();
         }
+    }
+
+    /** Returns the process's {@code /proc/PID/status}, or an empty text once it is gone. */
+    String readStatus() {
+        return ProcessTree.readFile(pid, "status");
+    }
+
+    void killForMemory() {
+        outOfMemory = true;
+        killProcess();
+    }
+
+    boolean isOutOfMemory() {
+        return outOfMemory;
     }
 
     synchronized void killProcess() {

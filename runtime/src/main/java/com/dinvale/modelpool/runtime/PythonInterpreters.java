@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +21,10 @@ final class PythonInterpreters {
     /** What a fork copies of its parent's pages in its first requests. */
     private static final long MIN_FORK_BYTES = 4 << 20;
 
-    private static final long CONNECT_POLL_NANOS = 2_000_000;
+    /** A limit that is reached may come from one large request. A measurement visits every page. */
+    private static final long REMEASURE_NANOS = 2_000_000_000;
+
+    private static final long POLL_NANOS = 2_000_000;
     private static final long CANCEL_POLL_MILLIS = 10;
 
     /** The adapter exits after its first interpreter, with the cause in its output. */
@@ -35,12 +41,18 @@ final class PythonInterpreters {
     /** The last one has the warmest caches. */
     private final Deque<PythonInterpreter> idle = new ArrayDeque<>();
 
-    private int liveCount = 1;
+    /** The idle ones and those that requests hold. */
+    private final List<PythonInterpreter> live = new ArrayList<>();
+
+    /** How many requests wait for other models. */
+    private int callerCount;
+
     private int startingCount;
     private int waiterCount;
     private long failureCount;
     private String startFailure = "";
     private int measuredCount;
+    private long measuredNanos;
     private int maxCount;
 
     /** Returns once the first interpreter has loaded the model. The worker bounds that time. */
@@ -56,6 +68,7 @@ final class PythonInterpreters {
             throw e;
         }
         idle.add(first);
+        live.add(first);
         sharedBytes = metadata.get("forked").getAsBoolean() ? program.measureProportionalBytes() : 0;
     }
 
@@ -64,7 +77,7 @@ final class PythonInterpreters {
             try {
                 return new UnixSocket(socketPath);
             } catch (IOException expected) {
-                LockSupport.parkNanos(CONNECT_POLL_NANOS);
+                LockSupport.parkNanos(POLL_NANOS);
             }
         }
     }
@@ -75,16 +88,18 @@ final class PythonInterpreters {
 
     /** Returns how many interpreters of the present mean size fit in three quarters of the memory that they do not share. */
     synchronized int getMaxCount() {
-        if (liveCount > measuredCount) {
-            measuredCount = liveCount;
-            long eachBytes = Math.max(MIN_FORK_BYTES, (program.measureProportionalBytes() - sharedBytes) / liveCount);
+        boolean outdated = live.size() >= maxCount && System.nanoTime() - measuredNanos > REMEASURE_NANOS;
+        if (live.size() > measuredCount || (outdated && !live.isEmpty())) {
+            measuredNanos = System.nanoTime();
+            measuredCount = live.size();
+            long eachBytes = Math.max(MIN_FORK_BYTES, (program.measureProportionalBytes() - sharedBytes) / live.size());
             long roomBytes = (ProcessMemory.getBudgetBytes() - sharedBytes) / 4 * 3;
             maxCount = Math.clamp(roomBytes / eachBytes, 1, slotCount + MAX_WAITING_COUNT);
         }
         return maxCount;
     }
 
-    /** Takes an idle interpreter, or else the first that is released or has started. The worker limits the callers. */
+    /** Takes an idle interpreter, or else the first that is released or has started. */
     synchronized PythonInterpreter acquireInterpreter(RequestControl control) {
         if (!idle.isEmpty()) {
             return idle.removeLast();
@@ -96,7 +111,8 @@ final class PythonInterpreters {
                 if (failureCount > knownFailureCount) {
                     throw new OperationFailedException("a further interpreter has not started: " + startFailure);
                 }
-                if (waiterCount > startingCount) {
+                // A caller keeps its interpreter until it has a slot again, which may be the one of this request.
+                if (waiterCount > startingCount && (callerCount > 0 || live.size() + startingCount < getMaxCount())) {
                     startingCount++;
                     Thread.ofPlatform().name("interpreter-start").daemon().start(this::startInterpreter);
                 }
@@ -130,10 +146,43 @@ final class PythonInterpreters {
             failureCount++;
             startFailure = failure;
         } else {
-            liveCount++;
+            live.add(interpreter);
             idle.add(interpreter);
         }
         notifyAll();
+    }
+
+    synchronized void addCallerCount(int change) {
+        callerCount += change;
+    }
+
+    /**
+     * Kills the largest interpreter, and returns once its memory is free, or false if there is none. The sizes of the others
+     * then decide how many may run.
+     */
+    boolean killLargest() {
+        PythonInterpreter largest;
+        synchronized (this) {
+            largest = live.stream()
+                    .max(Comparator.comparingLong(each -> ProcessTree.parseBytes(each.readStatus(), "RssAnon")))
+                    .orElse(null);
+            if (largest == null) {
+                return false;
+            }
+            live.remove(largest);
+            largest.killForMemory();
+            if (idle.remove(largest)) {
+                largest.close();
+            }
+        }
+        System.err.println("an interpreter is killed, because the replica exceeds the model's memory");
+        while (Program.isLive(largest.readStatus())) {
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+        synchronized (this) {
+            measuredCount = 0;
+        }
+        return true;
     }
 
     synchronized void releaseInterpreter(PythonInterpreter interpreter) {
@@ -141,7 +190,7 @@ final class PythonInterpreters {
             idle.add(interpreter);
             notifyAll();
         } else {
-            liveCount--;
+            live.remove(interpreter);
             interpreter.close();
         }
     }

@@ -65,6 +65,7 @@ final class PythonModel implements Model {
     public void finishLoad() {
         serving = true;
         program.beginServing();
+        program.setMemoryReclaimer(interpreters::killLargest);
     }
 
     @Override
@@ -196,6 +197,9 @@ final class PythonModel implements Model {
         } catch (IOException e) {
             interpreter.killProcess();
             control.throwIfCancelled();
+            if (interpreter.isOutOfMemory()) {
+                throw new OutOfMemoryError();
+            }
             program.exitIfProgramEnds(EXIT_TIMEOUT);
             throw new OperationFailedException(
                     "the interpreter has crashed or exited; 'modelpool logs' has its output", e);
@@ -221,11 +225,13 @@ final class PythonModel implements Model {
             return;
         }
         int maxBatchCount = interpreters.getMaxCount();
+        interpreters.addCallerCount(1);
         endBatch(control);
         try {
             context.waitForCalls(calls, maxBatchCount);
         } finally {
             beginBatch(control);
+            interpreters.addCallerCount(-1);
         }
         context.relayResults(calls.size(), interpreter);
     }

@@ -205,6 +205,20 @@ class PythonRuntimeTest extends ProgramFixture {
         assertThat(worker.failures).isEmpty();
     }
 
+    @Test
+    void requestThatExceedsTheMemoryFailsAlone() throws IOException {
+        worker.loadModel(createClass("pass").setMemoryBytes(32 << 20));
+        CompletableFuture<Reply> waiting = sendCommand("context.infer('child', {}); text = 'unharmed'");
+        Reply call = takeChildCall();
+
+        Completed excessive = runToFailure("data = b'x' * (200 << 20); time.sleep(60)");
+
+        assertThat(excessive.getErrorMessage()).contains("needs more than the model's memory of 32");
+        worker.answerChildCall(call, "");
+        assertThat(readText(waiting.join())).isEqualTo("unharmed");
+        assertThat(worker.failures).isEmpty();
+    }
+
     /** Forks would share the file's offset. */
     @Test
     void modelWithAnOpenFileIsLoadedByEachInterpreter() throws IOException {
