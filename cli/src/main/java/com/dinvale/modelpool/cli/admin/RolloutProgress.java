@@ -46,15 +46,16 @@ public record RolloutProgress(JsonNode model) {
             @Override
             public boolean test(RolloutProgress progress) {
                 long nowNanos = System.nanoTime();
-                unblockedNanos = progress.model.at("/rollout/blocked").asBoolean() ? unblockedNanos : nowNanos;
+                // The planner may describe the previous version for a moment after the acknowledgement.
+boolean current = progress.getText("/rollout/active_digest").equals(digest);
+unblockedNanos = !current || progress.model.at("/rollout/blocked").asBoolean() ? unblockedNanos : nowNanos;
                 if (nowNanos - printedNanos > 2_000_000_000L
                         && !progress.describeState().equals(printedState)) {
                     printedNanos = nowNanos;
                     printedState = progress.describeState();
                     printer.accept(printedState);
                 }
-                return progress.isServing()
-                        || progress.findFailure(true) != null
+                return (current && (progress.isServing() || progress.findFailure(true) != null))
                         || nowNanos - unblockedNanos > MAX_BLOCKED_NANOS;
             }
         };

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
@@ -314,6 +315,9 @@ class PlannerReserveTest {
                     return cordoned.core.isEmpty() && terminating.core.isEmpty();
                 }))
                 .isLessThan(5);
+        terminating.kill();
+        pool.advanceSeconds(5);
+        assertThat(pool.listEvents()).map(PlacementEvent::cause).contains("left").doesNotContain("lost");
     }
 
     @Test

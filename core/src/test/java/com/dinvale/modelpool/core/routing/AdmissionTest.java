@@ -6,6 +6,7 @@ import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.ModelDemand;
@@ -130,6 +131,25 @@ class AdmissionTest {
         pool.clock.advanceBy(SECOND);
 
         assertThat(request.digest).isEqualTo(DIGEST);
+    }
+
+    @Test
+    void labelNamesAVersionAndAnInactiveOneIsNoDemand() {
+        pool.addModel("model", Priority.STANDARD, 1000);
+        pool.changeModel("model", model -> model.addApproved(ApprovedArtifact.newBuilder().setDigest("sha256:old"))
+                .putVersionLabels("1", "sha256:old")
+                .putVersionLabels("2", DIGEST));
+        addReplicas(1, 20);
+
+        Request inactive = pool.sendRequest(0, "model", "1", Long.MAX_VALUE);
+        Request active = pool.sendRequest(0, "model", "2", Long.MAX_VALUE);
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(active.digest).isEqualTo(DIGEST);
+        assertThat(inactive.failure.message()).contains("a retry will not help");
+        List<ModelDemand> demands = gateway.reports.stream().flatMap(report -> report.getModelsList().stream()).toList();
+        assertThat(demands.stream().mapToInt(ModelDemand::getOfferedCount).sum()).isEqualTo(1);
+        assertThat(demands).allMatch(demand -> demand.getCapacityRefusalCount() == 0);
     }
 
     @Test
