@@ -47,8 +47,9 @@ public record RolloutProgress(JsonNode model) {
             public boolean test(RolloutProgress progress) {
                 long nowNanos = System.nanoTime();
                 // The planner may describe the previous version for a moment after the acknowledgement.
-boolean current = progress.getText("/rollout/active_digest").equals(digest);
-unblockedNanos = !current || progress.model.at("/rollout/blocked").asBoolean() ? unblockedNanos : nowNanos;
+                boolean current = progress.getText("/rollout/active_digest").equals(digest);
+                unblockedNanos =
+                        !current || progress.model.at("/rollout/blocked").asBoolean() ? unblockedNanos : nowNanos;
                 if (nowNanos - printedNanos > 2_000_000_000L
                         && !progress.describeState().equals(printedState)) {
                     printedNanos = nowNanos;

@@ -2,11 +2,11 @@ package com.dinvale.modelpool.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -317,7 +317,10 @@ class PlannerReserveTest {
                 .isLessThan(5);
         terminating.kill();
         pool.advanceSeconds(5);
-        assertThat(pool.listEvents()).map(PlacementEvent::cause).contains("left").doesNotContain("lost");
+        assertThat(pool.listEvents())
+                .map(PlacementEvent::cause)
+                .contains("left")
+                .doesNotContain("lost");
     }
 
     @Test

@@ -136,9 +136,11 @@ class AdmissionTest {
     @Test
     void labelNamesAVersionAndAnInactiveOneIsNoDemand() {
         pool.addModel("model", Priority.STANDARD, 1000);
-        pool.changeModel("model", model -> model.addApproved(ApprovedArtifact.newBuilder().setDigest("sha256:old"))
-                .putVersionLabels("1", "sha256:old")
-                .putVersionLabels("2", DIGEST));
+        pool.changeModel(
+                "model",
+                model -> model.addApproved(ApprovedArtifact.newBuilder().setDigest("sha256:old"))
+                        .putVersionLabels("1", "sha256:old")
+                        .putVersionLabels("2", DIGEST));
         addReplicas(1, 20);
 
         Request inactive = pool.sendRequest(0, "model", "1", Long.MAX_VALUE);
@@ -147,8 +149,11 @@ class AdmissionTest {
 
         assertThat(active.digest).isEqualTo(DIGEST);
         assertThat(inactive.failure.message()).contains("a retry will not help");
-        List<ModelDemand> demands = gateway.reports.stream().flatMap(report -> report.getModelsList().stream()).toList();
-        assertThat(demands.stream().mapToInt(ModelDemand::getOfferedCount).sum()).isEqualTo(1);
+        List<ModelDemand> demands = gateway.reports.stream()
+                .flatMap(report -> report.getModelsList().stream())
+                .toList();
+        assertThat(demands.stream().mapToInt(ModelDemand::getOfferedCount).sum())
+                .isEqualTo(1);
         assertThat(demands).allMatch(demand -> demand.getCapacityRefusalCount() == 0);
     }
 
