@@ -47,7 +47,7 @@ polls them all. Events cut a long message at its end, which is where a traceback
 
 ## Time
 
-A model of 512 MiB took 7.8 s on three shared CPUs, where one SHA-256 pass took 0.54 s. The bytes are hashed five times: for the
+A model of 512 MiB took 7.8 s on three shared CPUs, where one SHA-256 pass took 0.54 s. The bytes are hashed at least five times: for the
 digest and the chunks by the command and again by the store, and once by the worker. That is 2.7 s before any copy, sync or parse.
 The command skips the upload of a file that the store has. Sending while hashing would need the store to accept an upload whose
 digest follows its body, and was not tried.
