@@ -1,6 +1,6 @@
 """Checks the imported example repository against ONNX Runtime through tritonclient.
 
-Arguments: the directory in which docs/triton.md has run.
+Argument: the directory in which docs/triton.md has run, to which this adds the classifier in ORT format.
 """
 
 import json
@@ -17,7 +17,10 @@ from tritonclient.utils import InferenceServerException
 directory = Path(sys.argv[1])
 nodes = json.loads((directory / "pool/cluster.json").read_text())["nodes"]
 gateway = next(node for node in nodes if node["role"] == "gateway")
-session = onnxruntime.InferenceSession(directory / "repository/classifier/1/model.onnx")
+options = onnxruntime.SessionOptions()
+options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_ENABLE_BASIC
+options.optimized_model_filepath = str(directory / "classifier.ort")
+session = onnxruntime.InferenceSession(directory / "repository/classifier/1/model.onnx", options)
 labels = (directory / "repository/classifier/labels.txt").read_text().split()
 amounts = np.random.default_rng(1).normal(scale=3, size=(5, 4)).astype(np.float32)
 

@@ -2,7 +2,10 @@ package com.dinvale.modelpool.runtime;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.foreign.Arena;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +29,13 @@ final class OnnxSessions {
     OnnxSessions(Path artifact, int threadCount, int slotCount, long memoryBytes, Arena arena) throws IOException {
         long options = createOptions(threadCount, arena);
         try {
+            if (isOrtFormat(artifact)) {
+                // ONNX Runtime would go by the file's extension.
+                OrtFunction.ADD_SESSION_CONFIG_ENTRY.call(
+                        options,
+                        arena.allocateFrom("session.load_model_format").address(),
+                        arena.allocateFrom("ORT").address());
+            }
             if (threadCount == 1) {
                 sessions.add(createSession(artifact, options, arena));
             } else {
@@ -35,6 +45,13 @@ final class OnnxSessions {
             long _ = OrtFunction.RELEASE_SESSION_OPTIONS.invoke(options);
         }
         requestCounts = new int[sessions.size()];
+    }
+
+    /** Reads only the magic number, because this is part of every cold load. */
+    private static boolean isOrtFormat(Path artifact) throws IOException {
+        try (InputStream input = Files.newInputStream(artifact)) {
+            return new String(input.readNBytes(8), StandardCharsets.ISO_8859_1).startsWith("ORTM", 4);
+        }
     }
 
     private void addThreadedSessions(Path artifact, long options, int maxCount, long memoryBytes, Arena arena)

@@ -75,8 +75,12 @@ class GuidesTest {
 
     @Test
     void importedRepositoryAnswersAsItsLibraryDoes(@TempDir Path directory) throws IOException {
-        String checks = "python3 \"$CHECKOUT/system-tests/src/test/python/check_triton.py\" .\n";
+        String checks = """
+                python3 "$CHECKOUT/system-tests/src/test/python/check_triton.py" .
+                modelpool deploy converted classifier.ort
+                """;
 
-        assertThat(runGuide("triton.md", directory, checks)).contains("all outputs match");
+        assertThat(runGuide("triton.md", directory, checks))
+                .contains("all outputs match", "converted: pushed an ORT-format model", "converted: version 1 serves");
     }
 }
