@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -72,12 +73,16 @@ public final class LogService implements LeaderService {
         final Map<String, Long> cursor = new TreeMap<>();
         final Set<String> pendingWorkers = new TreeSet<>();
         final List<Map.Entry<Instant, Line>> lines = new ArrayList<>();
+        Predicate<String> isVisible = _ -> true;
         int limit;
         int skippedWorkerCount;
         boolean truncated;
         Scheduler.@Nullable Timer timer;
 
         void addLine(Instant time, String worker, String digest, long pid, String text) {
+            if (!isVisible.test(digest)) {
+                return;
+            }
             lines.add(Map.entry(
                     time, new Line(time.truncatedTo(ChronoUnit.MILLIS).toString(), worker, digest, pid, text)));
         }
@@ -105,6 +110,10 @@ public final class LogService implements LeaderService {
             throw new AdminException(503, MAX_QUERY_COUNT + " other requests for logs are under way; try again");
         }
         Query query = new Query();
+        if (request.author().isScoped()) {
+            // A deleted model of this name may have belonged to another team.
+            query.isVisible = digest -> context.getPolicy().findApproval(name, digest) != null;
+        }
         query.limit = (int) Math.min(request.getLong("limit", DEFAULT_LIMIT), MAX_LIMIT);
         Map<String, Long> after = parseCursor(Objects.requireNonNullElse(request.findParameter("after"), ""));
         Set<String> workers = addFailures(query, name, worker, after);
