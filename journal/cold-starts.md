@@ -90,11 +90,23 @@ At first the surge was ordered 150 ms late: its first search had been for light 
 ## Cost follows change
 
 - A change of an unpinned replica marks only its own model. Its neighbours notice in their periodic turn.
-- A worker's totals are cached, so no estimate visits its replicas. A cold start compares about 500 replicas on a sample of workers.
+- A worker's totals are updated with each change, so no estimate visits its replicas. A cold start compares about 500 replicas on a sample of workers.
 - Reports and replica tables list only the changed models. The receiver asks for that, so nodes of 0.4.0 still get whole lists.
 - A gateway builds no route for a replica in a shared process until it gets a request for it.
 - Above 1,000 models, an idle model has no state. One visit of the catalog fills free memory and disk, and is repeated only when a worker joins or is lost. The regular passes were not extended to slices of the catalog:
   each accounts for whole caches, and would have evicted the copies of the other slices.
+
+The totals were at first recomputed after a change. That was quick enough for 32 replicas a worker, but with 2,000 each visit missed the CPU's caches. In virtual time, with 40,000 resident replicas on 20 workers and
+2,500 requests/s spread evenly over 50,000 models (500 loads/s; one run each, under a profiler):
+
+| The leader's CPU time | Recomputed | Updated, with the three changes below |
+|---|---|---|
+| Rounds without requests; the longest | 24%; 54 ms | 0.8%; 2 ms (0.6% without the catalog) |
+| Rounds; messages | 238%; 106% | 22%; 36% |
+| The longest round of a new leader | 3,464 ms | 418 ms |
+
+The other changes were not measured by themselves: promoting or demoting a ready replica no longer has its model planned for 16 rounds; the passes skip unsupervised models in shared processes; and a new leader leaves the idle models that it discovers to their periodic turn.
+Most of what remains is the sample of victims, about 0.5 ms for each load.
 
 Demand reports still list each model that had a request in the last 50 ms. Reporting quiet models less often would save most of the 11% above, but the leader would then take a replica in use for idle.
 

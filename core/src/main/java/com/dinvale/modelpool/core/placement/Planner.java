@@ -289,7 +289,11 @@ public final class Planner {
         for (ModelState model : dueModels) {
             applyRules(DemandRules.REPLACEMENT_RULES, model);
             models.updateSupply(model);
-            writer.applyActions(DemandRules.scaleIn(state, model));
+            List<Action> demotions = DemandRules.scaleIn(state, model);
+            if (!demotions.isEmpty()) {
+                writer.applyActions(demotions);
+                models.updateSupply(model);
+            }
             coldStarts.offerModel(model);
         }
         coldStarts.planAllModels(discovering);

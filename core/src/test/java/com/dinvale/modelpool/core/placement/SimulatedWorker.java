@@ -164,13 +164,9 @@ final class SimulatedWorker {
     }
 
     private void applyPolicy(PolicySnapshot policy) {
-        applyPolicy(policy, Stream.empty());
-    }
-
-    private void applyPolicy(PolicySnapshot policy, Stream<String> assignedNames) {
         core.applyPolicyExcerpt(policy.createExcerpt(Stream.concat(
                         pool.excerptNames != null
-                                ? Stream.concat(pool.excerptNames.stream(), assignedNames)
+                                ? pool.excerptNames.stream()
                                 : policy.listModels().stream().map(ModelPolicy::getName),
                         core.listReplicas().stream().map(ReplicaStatus::getModel))
                 .collect(Collectors.toSet())));
@@ -183,17 +179,25 @@ final class SimulatedWorker {
                 assignment.getEvictionsList().forEach(this::checkEviction);
                 pool.evictionCount += assignment.getEvictionsCount();
                 if (pool.excerptNames != null) {
-                    applyPolicy(
-                            pool.policy,
-                            Stream.concat(
-                                    assignment.getReplicasList().stream().map(DesiredReplica::getModel),
-                                    assignment.getPrefetchesList().stream()
-                                            .flatMap(artifact ->
-                                                    pool.policy.listApprovingModels(artifact.getDigest()).stream())));
+                    addAssignedModels(assignment);
                 }
                 core.applyAssignment(assignment);
             }
         });
+    }
+
+    private void addAssignedModels(Assignment assignment) {
+        if (core.getPolicy().getRevision() != pool.policy.getRevision()) {
+            applyPolicy(pool.policy);
+        }
+        List<String> names = Stream.concat(
+                        assignment.getReplicasList().stream().map(DesiredReplica::getModel),
+                        assignment.getPrefetchesList().stream()
+                                .flatMap(artifact -> pool.policy.listApprovingModels(artifact.getDigest()).stream()))
+                .toList();
+        core.applyPolicyExcerpt(pool.policy.createExcerpt(names).toBuilder()
+                .setBaseRevision(pool.policy.getRevision())
+                .build());
     }
 
     private void checkEviction(Eviction eviction) {

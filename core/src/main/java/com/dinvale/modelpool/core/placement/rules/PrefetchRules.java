@@ -20,7 +20,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -106,9 +105,14 @@ public final class PrefetchRules {
     private void addWorker(Occupancy occupancy) {
         WorkerState worker = occupancy.getWorker();
         if (worker.isSchedulable()) {
-            freeBytesByWorker.put(worker, worker.getSpec().getCacheBytes());
+            // The pass has no goals for most of the models in shared processes of a large catalog.
+            boolean large = ClusterState.hasLargeCatalog(state.getPolicy());
+            freeBytesByWorker.put(
+                    worker, worker.getSpec().getCacheBytes() - (large ? occupancy.getSharedArtifactBytes() : 0));
             for (Replica replica : occupancy.getReplicas()) {
-                retainCopy(worker, Objects.requireNonNull(replica.getModel().findArtifact(replica.getDigest())));
+                if (!large || !replica.isShared()) {
+                    retainCopy(worker, replica.getArtifact());
+                }
             }
         }
     }

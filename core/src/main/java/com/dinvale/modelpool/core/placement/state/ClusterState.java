@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOA
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
@@ -153,9 +154,18 @@ public final class ClusterState {
         return policy.getModelCount() > WORK.modelsPerPass();
     }
 
-    /** Returns the models for a pass over standby replicas or prefetches, in the order of {@link #getModels}. */
+    /**
+     * Returns the models for a pass over standby replicas or prefetches, in the order of {@link #getModels}. Of a large
+     * catalog, those in shared processes are left out unless they are supervised, because one replica is all that they need.
+     */
     public List<ModelState> listPassModels() {
-        return hasLargeCatalog(policy) ? models.listActiveAndNotable() : List.copyOf(models.getAll());
+        return hasLargeCatalog(policy)
+                ? models.streamActiveAndNotable()
+                        .filter(model -> !ProcessSharing.mayShare(model.getPolicy())
+                                || PolicySnapshot.isSupervised(model.getPolicy()))
+                        .sorted(models::compareModels)
+                        .toList()
+                : List.copyOf(models.getAll());
     }
 
     /** Returns a number that stays the same for the model, and differs by 1 between models that were added in turn. */
@@ -499,10 +509,28 @@ public final class ClusterState {
      * reserveChanged}. What else they lose or gain follows the demand, and their periodic turn finds it.
      */
     void markChanged(Replica replica, boolean reserveChanged) {
-        getOccupancy(replica.getWorker()).markReplicaChanged();
+        updateTotals(replica);
         markChanged(replica.getModel());
         if (reserveChanged) {
             markModelsChanged(replica.getWorker());
+        }
+    }
+
+    /** See {@link Occupancy#updateReplica}. */
+    void updateTotals(Replica replica) {
+        getOccupancy(replica.getWorker()).updateReplica(replica);
+    }
+
+    /** Leaves the idle models on a worker that has just reported to their periodic turn, because there may be thousands. */
+    void deferIdleModels(WorkerState worker) {
+        for (Replica replica : hasLargeCatalog(policy) ? getOccupancy(worker).getReplicas() : List.<Replica>of()) {
+            ModelState model = replica.getModel();
+            if (replica.isStandby()
+                    && !model.isHeldCanary()
+                    && !PolicySnapshot.isSupervised(model.getPolicy())
+                    && model.getDemand().isIdle(getNanos())) {
+                models.markClean(model);
+            }
         }
     }
 

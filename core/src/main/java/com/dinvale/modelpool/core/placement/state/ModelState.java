@@ -181,10 +181,12 @@ public final class ModelState {
     }
 
     private static @Nullable ApprovedArtifact findArtifact(ModelPolicy policy, String digest) {
-        return policy.getApprovedList().stream()
-                .filter(artifact -> artifact.getDigest().equals(digest))
-                .findFirst()
-                .orElse(null);
+        for (ApprovedArtifact artifact : policy.getApprovedList()) {
+            if (artifact.getDigest().equals(digest)) {
+                return artifact;
+            }
+        }
+        return null;
     }
 
     /** Exclusive slots come in multiples of the model's threads. */

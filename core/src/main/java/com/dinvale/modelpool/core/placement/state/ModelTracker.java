@@ -71,8 +71,7 @@ public final class ModelTracker {
                         state.getReplicas(model).size(),
                         nowNanos);
         if (model.getSlots().getSharedSlotsPerReplica() != previousSlots) {
-            state.getReplicas(model)
-                    .forEach(replica -> state.getOccupancy(replica.getWorker()).markDemandChanged());
+            state.getReplicas(model).forEach(state::updateTotals);
         }
     }
 

@@ -9,51 +9,66 @@ import com.dinvale.modelpool.core.policy.CacheCapacity;
 import com.dinvale.modelpool.core.policy.Footprint;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One worker's replicas, those of unacknowledged assignments included, and the slots and memory that they leave. */
+/**
+ * One worker's replicas, those of unacknowledged assignments included, and the slots and memory that they leave.
+ * A worker may have thousands, so the totals are kept up to date and no estimate visits them all.
+ */
 public final class Occupancy {
+    /** Slots are summed as integers, so that adding and removing a replica leaves no error. */
+    private static final double UNITS_PER_SLOT = 0x1p40;
+
     private final WorkerState worker;
     private final Map<String, List<Replica>> replicasByName = new HashMap<>();
     private List<Replica> replicas = List.of();
 
-    /** Null after a change of a replica. A worker may have thousands, so no query visits them all. */
-    private @Nullable Totals totals;
+    private final Set<Replica> loadingReplicas = new LinkedHashSet<>();
 
-    /** By priority rank; null after a change of a replica or of the demand. */
-    private Usage @Nullable [] usages;
+    /** By priority rank. */
+    private final Usage[] usages = {new Usage(), new Usage(), new Usage()};
 
-    private static final class Totals {
-        final List<Replica> loadingReplicas = new ArrayList<>(0);
-        Footprint footprint = Footprint.NONE;
-        int exclusiveSlots;
-        int neededCount;
-    }
+    private Footprint footprint = Footprint.NONE;
+    private long sharedArtifactBytes;
+    private int exclusiveSlots;
+    private int neededCount;
 
-    /** The shared slots that some replicas keep busy. */
+    /** What one replica has added to the totals. It keeps {@code busyUnits} of the shared slots busy. */
+    record Entry(
+            Footprint footprint,
+            long sharedArtifactBytes,
+            int exclusiveSlots,
+            boolean needed,
+            int priorityRank,
+            long busyUnits,
+            long guaranteedUnits) {}
+
+    /** The use of the shared slots by some replicas. */
     private static final class Usage {
-        double busySlots;
-        double guaranteedSlots;
+        long busyUnits;
+        long guaranteedUnits;
         /** The rest of the use by replicas that need less than any fair part. */
-        double lightSlots;
+        long lightUnits;
 
         int heavyCount;
 
-        void addReplica(Replica replica, int sharedSlots) {
-            double slots = Math.min(sharedSlots, replica.getModel().getSlots().getSharedSlotsPerReplica());
-            double guaranteed = Math.min(slots, replica.getReservedShare());
-            boolean light = slots < DEMAND.minSlots();
-            busySlots += slots;
-            guaranteedSlots += guaranteed;
-            lightSlots += light ? slots - guaranteed : 0;
-            heavyCount += light ? 0 : 1;
+        void addEntry(Entry entry, int sign) {
+            boolean light = entry.busyUnits() < DEMAND.minSlots() * UNITS_PER_SLOT;
+            busyUnits += sign * entry.busyUnits();
+            guaranteedUnits += sign * entry.guaranteedUnits();
+            lightUnits += light ? sign * (entry.busyUnits() - entry.guaranteedUnits()) : 0;
+            heavyCount += light ? 0 : sign;
         }
     }
 
@@ -75,15 +90,20 @@ public final class Occupancy {
     }
 
     /** Returns the replicas that are not ready. */
-    public List<Replica> getLoadingReplicas() {
-        return getTotals().loadingReplicas;
+    public Collection<Replica> getLoadingReplicas() {
+        return Collections.unmodifiableSet(loadingReplicas);
+    }
+
+    /** Returns the size of the artifacts of the replicas in shared processes. */
+    public long getSharedArtifactBytes() {
+        return sharedArtifactBytes;
     }
 
     void addReplica(Replica replica) {
         replicas = changeCopy(replicas, list -> list.add(replica));
         String name = replica.getModel().getName();
         replicasByName.put(name, changeCopy(getReplicas(name), list -> list.add(replica)));
-        markReplicaChanged();
+        replaceEntry(replica, createEntry(replica));
     }
 
     void removeReplica(Replica replica) {
@@ -91,7 +111,7 @@ public final class Occupancy {
         replicasByName.computeIfPresent(
                 replica.getModel().getName(),
                 (_, known) -> known.size() == 1 ? null : changeCopy(known, list -> list.remove(replica)));
-        markReplicaChanged();
+        replaceEntry(replica, null);
     }
 
     /** Callers iterate over the replicas while they remove some. */
@@ -101,42 +121,59 @@ public final class Occupancy {
         return Collections.unmodifiableList(copy);
     }
 
-    void markReplicaChanged() {
-        totals = null;
-        usages = null;
-    }
-
-    void markDemandChanged() {
-        usages = null;
-    }
-
-    private Totals getTotals() {
-        if (totals == null) {
-            totals = new Totals();
-            long memoryBytes = 0;
-            int sharedCount = 0;
-            for (Replica replica : replicas) {
-                memoryBytes += replica.getMemoryBytes();
-                sharedCount += replica.isShared() ? 1 : 0;
-                totals.exclusiveSlots += replica.getExclusiveSlots();
-                totals.neededCount += replica.isStandby() ? 0 : 1;
-                if (!replica.isReady()) {
-                    totals.loadingReplicas.add(replica);
-                }
-            }
-            totals.footprint = new Footprint(memoryBytes, replicas.size() - sharedCount, sharedCount);
+    /** Must follow each change of {@code replica}, or of its model's priority or demand. */
+    void updateReplica(Replica replica) {
+        if (replica.findEntry() != null) {
+            replaceEntry(replica, createEntry(replica));
         }
-        return totals;
+    }
+
+    private Entry createEntry(Replica replica) {
+        ModelState model = replica.getModel();
+        double busySlots = Math.clamp(getSharedSlots(), 0, model.getSlots().getSharedSlotsPerReplica());
+        return new Entry(
+                replica.getFootprint(),
+                replica.isShared() ? replica.getArtifactBytes() : 0,
+                replica.getExclusiveSlots(),
+                !replica.isStandby(),
+                model.getPriorityRank(),
+                (long) (busySlots * UNITS_PER_SLOT),
+                (long) (Math.min(busySlots, replica.getReservedShare()) * UNITS_PER_SLOT));
+    }
+
+    private void replaceEntry(Replica replica, @Nullable Entry next) {
+        int previousExclusiveSlots = exclusiveSlots;
+        addEntry(replica.findEntry(), -1);
+        addEntry(next, 1);
+        replica.setEntry(next);
+        if (next != null && !replica.isReady()) {
+            loadingReplicas.add(replica);
+        } else if (!loadingReplicas.isEmpty()) {
+            loadingReplicas.remove(replica);
+        }
+        if (exclusiveSlots != previousExclusiveSlots) {
+            replicas.forEach(this::updateReplica);
+        }
+    }
+
+    private void addEntry(@Nullable Entry entry, int sign) {
+        if (entry != null) {
+            footprint = sign > 0 ? footprint.plus(entry.footprint()) : footprint.minus(entry.footprint());
+            sharedArtifactBytes += sign * entry.sharedArtifactBytes();
+            exclusiveSlots += sign * entry.exclusiveSlots();
+            neededCount += entry.needed() ? sign : 0;
+            usages[entry.priorityRank()].addEntry(entry, sign);
+        }
     }
 
     /** Returns by how much the replicas exceed the worker's limits; the values are negative while there is room. */
     public Footprint computeExcess() {
-        return getTotals().footprint.subtractLimits(worker.getSpec());
+        return footprint.subtractLimits(worker.getSpec());
     }
 
     /** Counts the pinned and elastic replicas of the other models. */
     public int countOtherNeededReplicas(ModelState model) {
-        int count = getTotals().neededCount;
+        int count = neededCount;
         for (Replica replica : getReplicas(model.getName())) {
             count -= replica.getModel() == model && !replica.isStandby() ? 1 : 0;
         }
@@ -176,7 +213,7 @@ public final class Occupancy {
     }
 
     public int getSharedSlots() {
-        return worker.getSpec().getSlotCount() - getTotals().exclusiveSlots;
+        return worker.getSpec().getSlotCount() - exclusiveSlots;
     }
 
     public double getUnreservedSlots() {
@@ -240,36 +277,24 @@ public final class Occupancy {
     public double estimateSharedSlots(ModelState model) {
         int sharedSlots = getSharedSlots();
         int rank = model.getPriorityRank();
-        Usage[] all = getUsages();
         Usage own = new Usage();
         for (Replica replica : getReplicas(model.getName())) {
             if (replica.getModel() == model) {
-                own.addReplica(replica, sharedSlots);
+                own.addEntry(Objects.requireNonNull(replica.findEntry()), 1);
             }
         }
-        double available = sharedSlots + own.guaranteedSlots;
-        for (int index = 0; index < all.length; index++) {
-            available -= index > rank ? all[index].busySlots : all[index].guaranteedSlots;
+        long takenUnits = -own.guaranteedUnits;
+        for (int index = 0; index < usages.length; index++) {
+            takenUnits += index > rank ? usages[index].busyUnits : usages[index].guaranteedUnits;
         }
-        Usage equal = all[rank];
-        double equalSlots = equal.busySlots - equal.guaranteedSlots - (own.busySlots - own.guaranteedSlots);
-        double fairSlots =
-                (available - equal.lightSlots + own.lightSlots) / Math.max(1, 1 + equal.heavyCount - own.heavyCount);
-        // The differences of sums are inexact.
-        double slots = Math.rint(Math.max(available - equalSlots, fairSlots) * 0x1p30) / 0x1p30;
+        double available = sharedSlots - takenUnits / UNITS_PER_SLOT;
+        Usage equal = usages[rank];
+        long equalUnits = equal.busyUnits - equal.guaranteedUnits - (own.busyUnits - own.guaranteedUnits);
+        double fairSlots = (available - (equal.lightUnits - own.lightUnits) / UNITS_PER_SLOT)
+                / (1 + equal.heavyCount - own.heavyCount);
+        double slots = Math.max(available - equalUnits / UNITS_PER_SLOT, fairSlots);
         // The slots beyond a multiple of its threads stay idle, unless there are too few for one request.
         double usableSlots = model.getShape().roundDownSlots(sharedSlots);
         return Math.clamp(slots, 0, usableSlots > 0 ? usableSlots : Math.max(0, sharedSlots));
-    }
-
-    private Usage[] getUsages() {
-        if (usages == null) {
-            usages = new Usage[] {new Usage(), new Usage(), new Usage()};
-            int sharedSlots = getSharedSlots();
-            for (Replica replica : replicas) {
-                usages[replica.getModel().getPriorityRank()].addReplica(replica, sharedSlots);
-            }
-        }
-        return usages;
     }
 }

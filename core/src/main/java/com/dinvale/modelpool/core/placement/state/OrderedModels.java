@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.placement.state;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -44,12 +45,10 @@ final class OrderedModels {
     private final NavigableMap<Key, ModelState> dirty = new TreeMap<>(ORDER);
     private final Set<ModelState> dirtyModels = new HashSet<>();
 
-    /** The active models, by the round of a pass in which they are planned. */
-    private final List<SequencedSet<ModelState>> activeByRound = Stream.<SequencedSet<ModelState>>generate(
-                    LinkedHashSet::new)
-            .limit(WORK.getRoundsPerPass())
-            .toList();
+    /** The active models, by the round of a pass in which they are planned. Those with a reserve do not wait for the others. */
+    private final List<SequencedSet<ModelState>> reservedByRound = createRounds();
 
+    private final List<SequencedSet<ModelState>> unreservedByRound = createRounds();
     private final Set<ModelState> inactive = new HashSet<>();
 
     /** The inactive models that operators see in the summary, and that every pass visits. */
@@ -57,6 +56,12 @@ final class OrderedModels {
 
     private @Nullable ModelState largest;
     private int lastSequence;
+
+    private static List<SequencedSet<ModelState>> createRounds() {
+        return Stream.<SequencedSet<ModelState>>generate(LinkedHashSet::new)
+                .limit(WORK.getRoundsPerPass())
+                .toList();
+    }
 
     Collection<ModelState> getAll() {
         return Collections.unmodifiableCollection(all.values());
@@ -74,10 +79,8 @@ final class OrderedModels {
         return Collections.unmodifiableCollection(dirty.values());
     }
 
-    List<ModelState> listActiveAndNotable() {
-        return streamActiveAndNotable()
-                .sorted(Comparator.comparing(model -> Objects.requireNonNull(keys.get(model)), ORDER))
-                .toList();
+    int compareModels(ModelState first, ModelState second) {
+        return ORDER.compare(Objects.requireNonNull(keys.get(first)), Objects.requireNonNull(keys.get(second)));
     }
 
     Stream<ModelState> streamActiveAndNotable() {
@@ -102,10 +105,10 @@ final class OrderedModels {
         keys.put(model, key);
         all.put(key, model);
         inactive.add(model);
-        markDirty(model);
         if (model.getReserveReplicas() > 0) {
             reserved.put(key, model);
         }
+        markDirty(model);
         updateLargest();
     }
 
@@ -165,16 +168,20 @@ final class OrderedModels {
     }
 
     private SequencedSet<ModelState> getRoundMembers(ModelState model) {
-        return activeByRound.get(Math.floorMod(1 - getSequence(model), activeByRound.size()));
+        return (reserved.containsKey(keys.get(model)) ? reservedByRound : unreservedByRound)
+                .get(Math.floorMod(1 - getSequence(model), WORK.getRoundsPerPass()));
     }
 
     /** Returns the active models whose turn is in the round with {@code roundIndex}, and makes them dirty. */
     List<ModelState> takeActive(int roundIndex) {
-        SequencedSet<ModelState> members = activeByRound.get(Math.floorMod(roundIndex, activeByRound.size()));
-        List<ModelState> taken = members.stream()
-                .limit(WORK.modelsPerPass() / activeByRound.size())
-                .toList();
-        taken.forEach(members::addLast);
+        List<ModelState> taken = new ArrayList<>();
+        for (List<SequencedSet<ModelState>> rounds : List.of(reservedByRound, unreservedByRound)) {
+            SequencedSet<ModelState> members = rounds.get(Math.floorMod(roundIndex, rounds.size()));
+            List<ModelState> next =
+                    members.stream().limit(WORK.modelsPerPass() / rounds.size()).toList();
+            next.forEach(members::addLast);
+            taken.addAll(next);
+        }
         taken.forEach(this::markDirty);
         return taken;
     }

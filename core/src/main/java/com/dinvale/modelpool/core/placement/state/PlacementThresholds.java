@@ -192,7 +192,7 @@ public final class PlacementThresholds {
      * @param pauseFactor the next pass over standby replicas or prefetches begins after this multiple of the time of the
      *     last, or after its square if that found nothing to do
      * @param deferralRoundCount changes that are not urgent reach every worker within this many rounds
-     * @param modelsPerPass bounds the unchanged models that one pass plans. A pool with more models leaves its idle ones out
+     * @param modelsPerPass bounds the unchanged models that one pass plans, with and without a reserve each. A pool with more models leaves its idle ones out
      * @param unloadedModelCount such a pool remembers the measurements of this many models without a replica
      */
     public record Work(

@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.policy.Footprint;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A replica that a worker has or has been assigned. It leaves the planner's state when it is evicted. */
 public final class Replica {
@@ -19,6 +20,7 @@ public final class Replica {
     private final WorkerState worker;
     private final ReplicaVersion version;
     private final long createdNanos;
+    private final long artifactBytes;
     private ModelState model;
     private ReplicaState state = ReplicaState.FETCHING;
     private ReplicaClass replicaClass = ReplicaClass.STANDBY;
@@ -34,12 +36,14 @@ public final class Replica {
     private long retiringSinceNanos;
     private boolean overdue;
     private boolean shared;
+    private Occupancy.@Nullable Entry entry;
 
     Replica(WorkerState worker, ModelState model, ReplicaVersion version, long nowNanos) {
         this.worker = worker;
         this.model = model;
         this.version = version;
         createdNanos = nowNanos;
+        artifactBytes = getArtifact().getSizeBytes();
         shared = model.sharesProcess(version, worker);
     }
 
@@ -189,6 +193,19 @@ public final class Replica {
                 && !worker.isLinkMissing()
                 && (model.isHeldCanary() || isInService())
                 && nowNanos - readyNanos >= LIVENESS.propagationNanos();
+    }
+
+    long getArtifactBytes() {
+        return artifactBytes;
+    }
+
+    /** Returns what the replica adds to its worker's totals; null while it is not on the worker. */
+    Occupancy.@Nullable Entry findEntry() {
+        return entry;
+    }
+
+    void setEntry(Occupancy.@Nullable Entry next) {
+        entry = next;
     }
 
     void markOverdue() {

@@ -125,7 +125,12 @@ public final class StateWriter {
     private void assignReplica(Replica replica, ReplicaClass replicaClass, double reservedSlots) {
         boolean wasPinned = replica.isPinned();
         replica.setReserve(replicaClass, reservedSlots, replica.getModel().isCritical());
-        state.markChanged(replica, wasPinned || replica.isPinned());
+        if (replica.isReady() && !wasPinned && !replica.isPinned()) {
+            // Every session promotes and demotes a replica, which no later round needs to follow up.
+            state.updateTotals(replica);
+        } else {
+            state.markChanged(replica, wasPinned || replica.isPinned());
+        }
         assignments.addReplica(replica);
     }
 
@@ -230,6 +235,7 @@ public final class StateWriter {
         boolean retargeted = model.getRollout() != before || !targetBefore.equals(before.getTargetVersion());
         state.markChanged(model);
         model.retrySearches();
+        state.getReplicas(model).forEach(state::updateTotals);
         for (Replica replica : List.copyOf(state.getReplicas(model))) {
             if (model.findArtifact(replica.getDigest()) == null) {
                 evictReplica(replica, Eviction.Cause.NOT_APPROVED, "the digest was revoked");

@@ -359,6 +359,7 @@ public final class WorkerTracker {
             capacityAdded = true;
             membershipVersion++;
             state.markChanged(worker);
+            state.deferIdleModels(worker);
         }
     }
 
@@ -392,6 +393,8 @@ public final class WorkerTracker {
         boolean wasPinned = replica.isPinned();
         if (replica.applyStatus(status, state.getNanos())) {
             state.markChanged(replica, wasPinned || replica.isPinned());
+        } else {
+            state.updateTotals(replica);
         }
         if (replica.isReady() && !wasReady) {
             replica.getModel().recordReady(version, status, known);
