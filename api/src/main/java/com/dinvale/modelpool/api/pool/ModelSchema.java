@@ -253,7 +253,7 @@ public final class ModelSchema {
     }
 
     /** Leaves out the derived values, so that they stay derived when the result is applied. */
-    static Map<String, Object> formatModel(ModelPolicy model) {
+    public static Map<String, Object> formatModel(ModelPolicy model) {
         Map<String, Object> entry = new LinkedHashMap<>();
         entry.put("name", model.getName());
         entry.put("priority", model.getPriority().name().toLowerCase(Locale.ROOT));

@@ -79,7 +79,19 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<Ten
     }
 
     public static PoolFile parseYaml(byte[] content) {
+        Object tree;
+        try {
+            tree = readYamlTree(content, false);
+        } catch (InvalidInputException e) {
+            // The positions that an error names take most of the memory, so only a second pass records them.
+            tree = readYamlTree(content, true);
+        }
+        return parseTree(tree);
+    }
+
+    private static @Nullable Object readYamlTree(byte[] content, boolean recordsPositions) {
         LoadSettings settings = LoadSettings.builder()
+                .setUseMarks(recordsPositions)
                 .setLabel("the pool file")
                 .setSchema(new CoreSchema())
                 .setCodePointLimit(MAX_BYTES)
@@ -108,7 +120,7 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<Ten
         if (documents.size() > 1) {
             throw new InvalidInputException("the pool file has " + documents.size() + " YAML documents; expected 1");
         }
-        return parseTree(documents.isEmpty() ? null : documents.getFirst());
+        return documents.isEmpty() ? null : documents.getFirst();
     }
 
     /** Malformed bytes become U+FFFD, which is harmless in a comment and invalid in every key and value. */

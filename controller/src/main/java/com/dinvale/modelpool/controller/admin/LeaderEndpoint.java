@@ -25,6 +25,11 @@ public final class LeaderEndpoint {
     private static final Set<String> DIAGNOSTIC_PATHS =
             Set.of("/v1/gateways", "/v1/status", "/v1/utilization", "/v1/events", "/v1/store");
 
+    private static final Set<String> WHOLE_POOL_PATHS = Set.of("/v1/pool", "/v1/snapshot");
+
+    /** The replies with a larger policy are created one at a time, or concurrent callers would exhaust the heap. */
+    private static final long MAX_UNPACED_POLICY_BYTES = 1 << 20;
+
     private static final Pattern MODEL_PATH = Pattern.compile("/v1/(?:pool/models|models|rollouts)/([^/]+)(?:/.*)?");
 
     /** The other calls for a token that is limited to some models. They show and change only those. */
@@ -45,6 +50,9 @@ public final class LeaderEndpoint {
     private final Supplier<@Nullable Leader> leaders;
     private final LargeQueryQueue largeQueries;
 
+    /** Separate, so that {@code /v1/status} does not wait for them. */
+    private final LargeQueryQueue wholePoolQueries;
+
     /** The routes and the state of the current term. */
     public record Leader(RouteTable routes, StateWriter writer) {}
 
@@ -54,6 +62,7 @@ public final class LeaderEndpoint {
         this.executor = executor;
         this.leaders = leaders;
         largeQueries = new LargeQueryQueue(loop, loop);
+        wholePoolQueries = new LargeQueryQueue(loop, loop);
     }
 
     public CompletableFuture<ByteString> handleForwarded(ByteString body) {
@@ -143,6 +152,11 @@ public final class LeaderEndpoint {
                 author, match.parameters(), call.getIfMatch(), call.getBody().asReadOnlyByteBuffer());
         Supplier<CompletableFuture<ForwardedReply>> task = () ->
                 match.handler().handleRequest(request).thenApplyAsync(body -> Replies.createReply(200, body), executor);
+        Leader leader =
+                WHOLE_POOL_PATHS.contains(uri.path()) && call.getMethod().equals("GET") ? leaders.get() : null;
+        if (leader != null && leader.writer().getState().policy().getSizeBytes() > MAX_UNPACED_POLICY_BYTES) {
+            return wholePoolQueries.submitQuery(List.of(match, author.scope()), task);
+        }
         return match.large() ? largeQueries.submitQuery(List.of(match, author.scope()), task) : task.get();
     }
 }

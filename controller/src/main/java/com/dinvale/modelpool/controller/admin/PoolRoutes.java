@@ -158,17 +158,20 @@ public final class PoolRoutes {
     /** Waits for the changes that are already decided, so that {@code artifacts gc} misses no approval whose lookup is old. */
     private CompletableFuture<?> getPool(Author author) {
         return writer.commitChange(Author.SYSTEM, WriteMode.PIPELINED, _ -> null)
-                .thenApplyAsync(
-                        state -> new PoolFile(
-                                        OptionalLong.of(state.policy().getRevision()),
-                                        author.isScoped()
-                                                ? state.policy().listModelPage(author::mayAccess, PoolFile.MAX_MODELS)
-                                                : state.policy().listModels(),
-                                        author.isScoped()
-                                                ? List.of()
-                                                : state.policy().getSettings().getTenantsList())
-                                .formatTree(),
-                        executor);
+                .thenApplyAsync(state -> formatPool(state.policy(), author), executor);
+    }
+
+    /** Each model is formatted as the reply is written. */
+    private static Map<String, Object> formatPool(PolicySnapshot policy, Author author) {
+        Map<String, Object> tree = new PoolFile(
+                        OptionalLong.of(policy.getRevision()),
+                        List.of(),
+                        author.isScoped() ? List.of() : policy.getSettings().getTenantsList())
+                .formatTree();
+        List<ModelPolicy> models =
+                author.isScoped() ? policy.listModelPage(author::mayAccess, PoolFile.MAX_MODELS) : policy.listModels();
+        tree.put("models", models.stream().map(ModelSchema::formatModel).iterator());
+        return tree;
     }
 
     private CompletableFuture<?> listModels(AdminRequest request) {
