@@ -31,7 +31,15 @@ def convert_json_value(value: Any) -> Any:
 
 
 def encode_json(value: Any) -> bytes:
-    return json.dumps(value, default=convert_json_value).encode()
+    try:
+        return json.dumps(value, default=convert_json_value, allow_nan=False).encode()
+    except ValueError as error:
+        raise TypeError("a parameter is NaN, infinite or circular, which JSON cannot carry") from error
+
+
+def encode_response_parameters(parameters: Mapping[str, Any]) -> bytes:
+    """NaN and infinities become strings, as in a program's response."""
+    return encode_json(json.loads(json.dumps(parameters, default=convert_json_value), parse_constant=str))
 
 
 class Channel:

@@ -98,7 +98,7 @@ def run_request(
     try:
         parts = encode_tensors(model.predict(decode_tensors(payload), request_context))
         parameters = request_context.response_parameters
-        return context.RESULT, context.encode_json(parameters) if parameters else b"", parts
+        return context.RESULT, context.encode_response_parameters(parameters) if parameters else b"", parts
     except InferenceError as error:
         return context.DEPENDENCY_FAILED, str(error).encode(), []
     except ValueError as error:

@@ -42,7 +42,10 @@ final class PythonMessages {
         try {
             return text.isEmpty() ? ParameterRecords.NONE : readParameters(new JsonReader(new StringReader(text)));
         } catch (IOException | InvalidInputException e) {
-            throw new OperationFailedException("the response's parameters are invalid: " + e.getMessage(), e);
+            throw new OperationFailedException(
+                    "the response's parameters are invalid: "
+                            + String.valueOf(e.getMessage()).lines().findFirst().orElse(""),
+                    e);
         }
     }
 
@@ -73,7 +76,10 @@ final class PythonMessages {
                 offset += inputs.limit();
             }
         } catch (IOException | InvalidInputException e) {
-            throw new OperationFailedException("a call to another model is invalid: " + e.getMessage(), e);
+            throw new OperationFailedException(
+                    "a call to another model is invalid: "
+                            + String.valueOf(e.getMessage()).lines().findFirst().orElse(""),
+                    e);
         }
         return calls;
     }

@@ -120,6 +120,13 @@ class PythonRuntimeTest extends ProgramFixture {
             assertThat(completed.getErrorMessage())
                     .isEqualTo("ZeroDivisionError: division by zero (model.py, line 10)");
         });
+        assertThat(sendCommand("context.response_parameters['p'] = np.nan")
+                        .join()
+                        .parameters())
+                .containsExactly(new Parameter(MESSAGE, "", "p", "NaN"));
+        assertThat(runToFailure("context.infer('child', {}, parameters={'p': np.inf})")
+                        .getErrorMessage())
+                .contains("a parameter is NaN, infinite or circular");
         assertThat(runToFailure("outputs = [1]").getErrorMessage()).contains("expected a dict of names and arrays");
         assertThat(runToFailure("outputs = {'y': np.zeros(80 << 20, np.uint8)}").getOutputsTooLarge())
                 .isTrue();
@@ -257,10 +264,14 @@ class PythonRuntimeTest extends ProgramFixture {
                 .containsExactly("[0, 0]", "[1, 100000]", "[2, 200000]");
 
         CompletableFuture<Reply> unhandled = sendCommand("context.infer('child', {})");
-        worker.answerChildCall(takeChildCall(), "QUOTA_EXCEEDED: too many");
+        worker.answerChildCall(
+                takeChildCall(),
+                "DEPENDENCY_FAILED: model 'child' failed, because its call to model 'middle' has no result:"
+                        + " DEPENDENCY_FAILED: QUOTA_EXCEEDED: too many");
         assertThat(unhandled.join().message().getCompleted()).satisfies(completed -> {
             assertThat(completed.getDependencyFailed()).isTrue();
-            assertThat(completed.getErrorMessage()).contains("'child'", "QUOTA_EXCEEDED: too many");
+            assertThat(completed.getErrorMessage())
+                    .isEqualTo("its call to model 'child' has no result: DEPENDENCY_FAILED: QUOTA_EXCEEDED: too many");
         });
 
         CompletableFuture<Reply> handled =
