@@ -143,7 +143,7 @@ public final class WorkerNode implements RunningNode {
                 .setAllowsProcessRuntime(settings.allowsProcessRuntime())
                 .setAllowsPythonRuntime(settings.allowsProcessRuntime())
                 .setMaxModels(settings.maxModels())
-                .setMaxSharedReplicas(ModelProcesses.MAX_SHARED_REPLICAS)
+                .setMaxSharedReplicas(ModelCommand.MAX_SHARED_REPLICAS)
                 .build();
         LeaderSession session = new LeaderSession();
         core = new WorkerCore<>(

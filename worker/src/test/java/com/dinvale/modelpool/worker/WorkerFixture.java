@@ -112,7 +112,7 @@ final class WorkerFixture implements AutoCloseable {
                 .setSlotCount(slotCount)
                 .setMemoryBytes(64L << 30)
                 .setMaxModels(1000)
-                .setMaxSharedReplicas(ModelProcesses.MAX_SHARED_REPLICAS)
+                .setMaxSharedReplicas(ModelCommand.MAX_SHARED_REPLICAS)
                 .setAllowsProcessRuntime(true)
                 .build();
         WorkerCore.LeaderOutput leader = (WorkerReport report) -> {

@@ -62,12 +62,7 @@ public final class WorkersCommand {
                     .put("busy", formatPercent(worker.path("busy_slots"), worker.path("slots")))
                     .put("memory", formatPercent(worker.path("used_memory_bytes"), worker.path("memory_bytes")))
                     .put("revision", worker.path("revision").asLong())
-                    .put(
-                            "replicas",
-                            worker.path("replicas")
-                                    .valueStream()
-                                    .map(ListWorkers::formatReplica)
-                                    .collect(Collectors.joining(", "))));
+                    .put("replicas", formatReplicas(worker.path("replicas"))));
             printTable(
                     rows.objectNode().set("rows", rows),
                     "rows",
@@ -93,6 +88,18 @@ public final class WorkersCommand {
                     + (worker.path("impaired").asBoolean() ? ",impaired" : "")
                     + (worker.path("cordoned").asBoolean() ? ",cordoned" : "")
                     + (live && terminating ? ",terminating" : "");
+        }
+
+        /** Only counts the shared ones, which may be thousands. */
+        private static String formatReplicas(JsonNode replicas) {
+            List<String> parts = replicas.valueStream()
+                    .filter(replica -> !replica.path("isolation").asString("").equals("shared"))
+                    .map(ListWorkers::formatReplica)
+                    .collect(Collectors.toCollection(ArrayList::new));
+            if (parts.size() < replicas.size()) {
+                parts.add((replicas.size() - parts.size()) + " shared");
+            }
+            return String.join(", ", parts);
         }
 
         private static String formatReplica(JsonNode replica) {

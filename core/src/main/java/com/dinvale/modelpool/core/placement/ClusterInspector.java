@@ -302,6 +302,8 @@ public final class ClusterInspector {
                     .setExclusiveSlots(replica.getExclusiveSlots())
                     .setReservedShare(replica.getReservedShare())
                     .setMemoryBytes(replica.getMemoryBytes())
+                    .setShared(replica.isShared())
+                    .setQuarantined(replica.getModel().isQuarantined(replica.getDigest()))
                     .build());
         }
         // Until its first report, a worker's replicas are unknown rather than absent.

@@ -318,6 +318,9 @@ class OnDemandLoadTest {
         assertThat(pool.rejections).isEmpty();
         assertThat(pool.evictionCount).isEqualTo(10);
         assertThat(pool.listReady("own")).hasSize(1);
+        assertThat(pool.planner.createInspector().listWorkers().getFirst().replicas())
+                .filteredOn(replica -> replica.getShared())
+                .hasSize(20);
         Router<String> unused = pool.gateways.getLast().router;
         assertThat(unused.summarizeModels(names)).isEmpty();
         assertThat(names).filteredOn(name -> unused.isModelReady(name, "")).hasSize(20);

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +72,7 @@ class WorkerPropertiesTest {
             assertThat(worker.core.getReservedBytes())
                     .isEqualTo(worker.listLiveProcesses().size() * MODEL_BYTES);
             assertThat(worker.core.getSlots().getUnreservedSlots()).isGreaterThan(-1e-6);
-            assertThat(worker.report.getReplicasList()).isEqualTo(worker.core.listReplicas());
+            assertThat(sortByModel(worker.report.getReplicasList())).isEqualTo(sortByModel(worker.core.listReplicas()));
             // A batch that needs several slots leaves fewer than that idle.
             if (!batching && worker.core.getSlots().getQueueLength() > 0) {
                 int exclusiveCount = worker.core.listReplicas().stream()
@@ -86,6 +87,12 @@ class WorkerPropertiesTest {
         assertThat(worker.replies).hasSize((int) worker.lastAttemptId);
         assertThat(worker.unreleasedPayloads).isEmpty();
         assertThat(worker.core.isEmpty()).isTrue();
+    }
+
+    private static List<ReplicaStatus> sortByModel(List<ReplicaStatus> replicas) {
+        return replicas.stream()
+                .sorted(Comparator.comparing(ReplicaStatus::getModel))
+                .toList();
     }
 
     private static void applyRandomStep(

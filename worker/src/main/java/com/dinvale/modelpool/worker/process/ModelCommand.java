@@ -19,6 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The command line of a model process. */
 public final class ModelCommand {
+    /** What a shared replica takes of the worker's heap, with room for the garbage of loads. */
+    private static final long REPLICA_HEAP_BYTES = 8 << 10;
+
+    private static final long BASE_HEAP_BYTES = 56 << 20;
+
+    /** The replicas for which the worker's heap suffices, and the heap and the mappings of a shared process. */
+    public static final int MAX_SHARED_REPLICAS =
+            Math.clamp((Runtime.getRuntime().maxMemory() - BASE_HEAP_BYTES) / REPLICA_HEAP_BYTES, 1, 50_000);
+
     /** See journal/model-process-footprint.md and journal/start-permits.md for what each option gains. */
     private static final List<String> JVM_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
@@ -98,7 +107,7 @@ public final class ModelCommand {
      * lets garbage fill all of it.
      */
     private static final List<String> SHARED_HEAP_OPTIONS =
-            List.of("-Xms8m", "-Xmn4m", "-Xmx" + (32 + ModelProcesses.MAX_SHARED_REPLICAS / 200) + "m");
+            List.of("-Xms8m", "-Xmn4m", "-Xmx" + (32 + MAX_SHARED_REPLICAS / 200) + "m");
 
     private final Path workingDirectory;
     private final int slotCount;

@@ -28,15 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The model processes of one worker, and the Unix socket to which they connect. Confined to the worker's loop. */
 public final class ModelProcesses implements AutoCloseable {
-    /** What a shared replica takes of the worker's heap, with room for the garbage of loads. */
-    private static final long REPLICA_HEAP_BYTES = 8 << 10;
-
-    private static final long BASE_HEAP_BYTES = 56 << 20;
-
-    /** The replicas for which the worker's heap suffices, and the heap and the mappings of a shared process. */
-    public static final int MAX_SHARED_REPLICAS =
-            Math.clamp((Runtime.getRuntime().maxMemory() - BASE_HEAP_BYTES) / REPLICA_HEAP_BYTES, 1, 50_000);
-
     private final NodeLoop loop;
     private final ModelCommand command;
     private final CpuIsolation isolation;

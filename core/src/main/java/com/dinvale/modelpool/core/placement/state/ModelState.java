@@ -155,7 +155,7 @@ public final class ModelState {
     }
 
     /** Returns whether a worker has found that the digest needs a process of its own. */
-    boolean isQuarantined(String digest) {
+    public boolean isQuarantined(String digest) {
         return quarantinedDigests.contains(digest);
     }
 
