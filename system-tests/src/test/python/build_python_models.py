@@ -68,9 +68,21 @@ booster.save_model(directory / "xgboost.ubj")
 boosted = booster.predict(xgboost.DMatrix(rows))
 add_case("xgboost.ubj", {"input": rows}, {"predict": boosted}, "--max-batch-size=8")
 
-trees = lightgbm.train({"objective": "binary", "verbose": -1, "num_threads": 1}, lightgbm.Dataset(features, labels), 5)
-trees.save_model(directory / "lightgbm.txt")
-add_case("lightgbm.txt", {"any_name": rows}, {"predict": trees.predict(rows)})
+# Both libraries take the values of a category column only from a data frame, and this estimator stops early.
+shops = pandas.Categorical(random.choice([10, 20, 30], 200))
+sales = pandas.DataFrame({"amount": features[:, 0], "shop": shops, "country": pandas.Categorical(frame["country"])})
+targets = 5.0 * (shops == 20) + labels + random.normal(size=200)
+sales_inputs = {name: np.asarray(sales[name][:20]) for name in sales}
+stopped = xgboost.XGBRegressor(enable_categorical=True, early_stopping_rounds=5, n_jobs=1)
+stopped.fit(sales[50:], targets[50:], eval_set=[(sales[:50], targets[:50])], verbose=False)
+assert stopped.best_iteration + 1 < stopped.get_booster().num_boosted_rounds()
+stopped.save_model(directory / "stopped.json")
+add_case("stopped.json", sales_inputs, {"predict": stopped.predict(sales[:20])})
+
+trees = lightgbm.LGBMRegressor(n_estimators=5, verbose=-1, n_jobs=1).fit(sales.drop(columns="country"), targets)
+trees.booster_.save_model(directory / "lightgbm.txt")
+numbers = sales.drop(columns="country")[:20]
+add_case("lightgbm.txt", {"any_name": numbers.to_numpy(np.float32)}, {"predict": trees.predict(numbers)})
 
 torch.manual_seed(1)
 network = torch.nn.Sequential(torch.nn.Linear(4, 8), torch.nn.Tanh(), torch.nn.Linear(8, 2)).eval()

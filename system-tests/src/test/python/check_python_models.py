@@ -85,7 +85,7 @@ with ThreadPoolExecutor(3) as executor:
 for model_name in cases:
     check_answer(model_name)
     if model_name != "pipeline":
-        check_refusal(model_name, {"input": {"dtype": "float32", "values": [[1, 2, 3]]}}, "BAD_REQUEST")
+        check_refusal(model_name, {"input": {"dtype": "float32", "values": [[1, 2, 3, 4, 5]]}}, "BAD_REQUEST")
 assert [list(tensor.shape) for tensor in client.get_model_metadata("xgboost").inputs] == [[-1, 4]]
 
 pipeline_inputs = cases["pipeline"]["inputs"]

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import json
+import os
 import socket
 import struct
 import threading
@@ -45,6 +46,7 @@ def encode_response_parameters(parameters: Mapping[str, Any]) -> bytes:
 class Channel:
     def __init__(self, connection: socket.socket) -> None:
         self.connection = connection
+        self.pid = os.getpid()
         self.buffer = memoryview(bytearray(BUFFER_BYTES))
         self.start = self.end = 0
         self.has_called = False
@@ -131,6 +133,8 @@ class Context:
             return []
         channel = self._channel
         replies: list[tuple[int, bytes, Tensors | Exception]] = []
+        if os.getpid() != channel.pid:
+            raise RuntimeError("a process that the model has forked cannot call other models")
         with channel.lock:
             if channel.context is not self:
                 raise RuntimeError("the request of this context has ended")

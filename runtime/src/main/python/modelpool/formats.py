@@ -13,6 +13,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from modelpool.categories import (
+    Categories,
+    read_estimator_categories,
+    read_lightgbm_categories,
+    read_xgboost_categories,
+)
 from modelpool.context import Context
 from modelpool.tensors import Array, Tensors, describe_tensor, get_datatype
 
@@ -71,20 +77,29 @@ def select_single_input(inputs: Tensors) -> Array:
     return decode_text(next(iter(inputs.values())))
 
 
-def create_features(inputs: Tensors, column_names: Sequence[str], column_count: int | None) -> Any:
-    """Takes one matrix of any name, or an input for each of `column_names`. Returns a data frame if there are names."""
+def create_features(
+    inputs: Tensors, column_names: Sequence[str], column_count: int | None, categories: Categories | None = None
+) -> Any:
+    """Takes one matrix of any name, or an input for each of `column_names`.
+
+    Returns a matrix of numbers and codes if there are `categories`, and otherwise a data frame if there are names.
+    """
     by_column = bool(column_names) and (len(inputs) > 1 or list(inputs) == list(column_names))
     if by_column:
         columns = {name: decode_text(inputs[name]) for name in column_names}
         for name, column in columns.items():
             if column.ndim == 0 or column.size != len(column):
                 raise ValueError(f"input '{name}' has shape {list(column.shape)}; expected one value for each row")
+        if categories is not None:
+            return categories.encode_columns([column.reshape(-1) for column in columns.values()])
         import pandas
 
         return pandas.DataFrame({name: column.reshape(-1) for name, column in columns.items()})
     matrix = select_single_input(inputs)
     if column_count is not None and (matrix.ndim != 2 or matrix.shape[1] != column_count):
         raise ValueError(f"the input has shape {list(matrix.shape)}; expected [rows, {column_count}]")
+    if categories is not None:
+        return categories.encode_columns(list(matrix.T)) if categories.values_by_index else matrix
     if column_names:
         import pandas
 
@@ -110,7 +125,11 @@ def convert_to_dense(value: Any) -> Any:
 
 
 def create_tabular_model(
-    platform: str, methods: Mapping[str, Callable[[Any], Any]], column_names: Sequence[str], column_count: int | None
+    platform: str,
+    methods: Mapping[str, Callable[[Any], Any]],
+    column_names: Sequence[str],
+    column_count: int | None,
+    categories: Categories | None,
 ) -> LoadedModel:
     """Each of `methods` computes the output of its name."""
 
@@ -118,7 +137,7 @@ def create_tabular_model(
         for name in names:
             if name not in methods:
                 raise ValueError(f"the model has no output '{name}'; it has {list(methods)}")
-        features = create_features(inputs, column_names, column_count)
+        features = create_features(inputs, column_names, column_count, categories)
         return {name: convert_to_dense(methods[name](features)) for name in names or methods}
 
     outputs = describe_outputs(lambda: compute_outputs(Tensors(input=np.zeros((1, column_count or 1), np.float32)), []))
@@ -138,13 +157,18 @@ def load_pickle(file: Path) -> LoadedModel:
         estimator = load(stream)
     if hasattr(estimator, "inplace_predict"):
         return wrap_xgboost(estimator)
+    if hasattr(estimator, "pandas_categorical"):
+        return wrap_lightgbm(estimator)
     methods = {name: getattr(estimator, name) for name in ("predict", "predict_proba") if hasattr(estimator, name)}
     if not methods and hasattr(estimator, "transform"):
         methods = {"transform": estimator.transform}
     if not methods:
         raise TypeError(f"the file holds a {type(estimator).__name__}, which has neither predict nor transform")
     column_names = list(getattr(estimator, "feature_names_in_", [])) if importlib.util.find_spec("pandas") else []
-    return create_tabular_model("sklearn", methods, column_names, getattr(estimator, "n_features_in_", None))
+    column_count, categories = getattr(estimator, "n_features_in_", None), read_estimator_categories(estimator)
+    return create_tabular_model(
+        "sklearn", methods, column_names, column_count, categories if categories.values_by_index else None
+    )
 
 
 def load_xgboost(file: Path) -> LoadedModel:
@@ -158,20 +182,32 @@ def wrap_xgboost(booster: Any) -> LoadedModel:
 
     booster.set_param({"nthread": int(os.environ["MODELPOOL_THREADS"])})
     linear = '"name":"gblinear"' in booster.save_config()
-    # Checking the names of the columns would need a data frame for each request.
+    column_names, categories = booster.feature_names or [], read_xgboost_categories(booster)
+    # XGBoost's check of the names would need a data frame for each request.
     booster.feature_names = None
+    # After early stopping, the estimator that has saved the model predicts with the trees up to the best iteration.
+    best_iteration = booster.attr("best_iteration") if booster.attr("scikit_learn") else None
+    iteration_range = (0, 0 if best_iteration is None else int(best_iteration) + 1)
 
     def predict(features: Array) -> Any:
-        return booster.predict(xgboost.DMatrix(features)) if linear else booster.inplace_predict(features)
+        if linear:
+            return booster.predict(xgboost.DMatrix(features))
+        return booster.inplace_predict(features, iteration_range=iteration_range)
 
-    return create_tabular_model("xgboost", {"predict": predict}, [], booster.num_features())
+    return create_tabular_model("xgboost", {"predict": predict}, column_names, booster.num_features(), categories)
 
 
 def load_lightgbm(file: Path) -> LoadedModel:
     import lightgbm
 
-    booster = lightgbm.Booster(model_str=file.read_text())
-    return create_tabular_model("lightgbm", {"predict": booster.predict}, [], booster.num_feature())
+    return wrap_lightgbm(lightgbm.Booster(model_str=file.read_text()))
+
+
+def wrap_lightgbm(booster: Any) -> LoadedModel:
+    categories = read_lightgbm_categories(booster)
+    return create_tabular_model(
+        "lightgbm", {"predict": booster.predict}, booster.feature_name(), booster.num_feature(), categories
+    )
 
 
 def name_outputs(result: Any, name: str) -> dict[str, Any]:

@@ -111,5 +111,8 @@ def run_request(
         traceback.print_exc()
         return context.FAILED, describe_error(error), []
     finally:
+        if os.getpid() != channel.pid:
+            # The model has forked. A second reply would reach the next request.
+            os._exit(1)
         with channel.lock:
             channel.context = None

@@ -132,17 +132,25 @@ def encode_tensors(tensors: Mapping[str, Any]) -> list[Part]:
     if type(tensors) is not dict and not isinstance(tensors, Mapping):
         raise TypeError(f"the tensors are of type {type(tensors).__name__}; expected a dict of names and arrays")
     parts: list[Part] = [LENGTH.pack(len(tensors))]
-    for name, value in tensors.items():
-        array = value if type(value) is np.ndarray else convert_to_array(value)
-        dtype = array.dtype
-        if dtype.kind in TEXT_KINDS:
-            contents: Part = encode_strings(name, array)
-        elif array.nbytes > MIN_SHARED_BYTES and dtype.isnative and array.flags.c_contiguous:
-            contents = array.reshape(-1).view(np.uint8).data
-        else:
-            contents = (array if dtype.isnative else array.byteswap()).tobytes()
-        parts += encode_header(name, dtype, array.shape, len(contents)), contents
+    try:
+        for name, value in tensors.items():
+            parts += encode_tensor(name, value)
+    except ValueError as error:
+        # A ValueError would blame the request.
+        raise TypeError(f"tensor '{name}' cannot be sent: {error}") from error
     return parts
+
+
+def encode_tensor(name: str, value: Any) -> tuple[bytes, Part]:
+    array = value if type(value) is np.ndarray else convert_to_array(value)
+    dtype = array.dtype
+    if dtype.kind in TEXT_KINDS:
+        contents: Part = encode_strings(name, array)
+    elif array.nbytes > MIN_SHARED_BYTES and dtype.isnative and array.flags.c_contiguous:
+        contents = array.reshape(-1).view(np.uint8).data
+    else:
+        contents = (array if dtype.isnative else array.byteswap()).tobytes()
+    return encode_header(name, dtype, array.shape, len(contents)), contents
 
 
 def describe_tensor(name: str, datatype: Any, shape: Any = None) -> dict[str, Any]:

@@ -20,6 +20,7 @@ final class PythonCommand {
             "main.py",
             "triton_python_backend_utils.py",
             "modelpool/__init__.py",
+            "modelpool/categories.py",
             "modelpool/context.py",
             "modelpool/formats.py",
             "modelpool/server.py",

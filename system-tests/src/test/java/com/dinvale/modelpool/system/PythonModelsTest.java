@@ -79,7 +79,7 @@ class PythonModelsTest {
                             cluster.toString()),
                     modelpool.toArray());
 
-            assertThat(output).contains("6 models gave their libraries' answers");
+            assertThat(output).contains("7 models gave their libraries' answers");
         } finally {
             runCommand(modelpool, "down", "--dir", cluster);
         }

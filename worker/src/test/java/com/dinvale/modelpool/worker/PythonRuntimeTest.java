@@ -127,6 +127,10 @@ class PythonRuntimeTest extends ProgramFixture {
         assertThat(runToFailure("context.infer('child', {}, parameters={'p': np.inf})")
                         .getErrorMessage())
                 .contains("a parameter is NaN, infinite or circular");
+        assertThat(runToFailure("outputs = {'y': '\\ud800'}").getStatus()).isEqualTo(Completed.Status.MODEL_FAILED);
+        // The child would answer first.
+        assertThat(runCommand("pid = os.fork(); text = 'parent' if pid and os.waitpid(pid, 0) else 'child'"))
+                .isEqualTo("parent");
         assertThat(runToFailure("outputs = [1]").getErrorMessage()).contains("expected a dict of names and arrays");
         assertThat(runToFailure("outputs = {'y': np.zeros(80 << 20, np.uint8)}").getOutputsTooLarge())
                 .isTrue();
