@@ -89,7 +89,7 @@ final class QuotaProtocol {
         boolean taken = share.bucket.takeTokens(1, nowNanos) == 1;
         if (aggregate != null && role == QuotaRole.AGGREGATOR) {
             aggregate.recordDemand(1, nowNanos);
-        } else if (role == QuotaRole.LOCAL) {
+        } else if (taken && role == QuotaRole.LOCAL && share.isShort(nowNanos)) {
             startCandidacy(nowNanos);
         }
         return taken;
@@ -265,6 +265,15 @@ final class QuotaProtocol {
         }
     }
 
+    private void onCandidacy(PeerSession peer, long nowNanos) {
+        if (!peer.canAggregate) {
+            startAggregate(nowNanos);
+        } else if (aggregate == null && loan == null && nowNanos >= nominatedUntilNanos) {
+            nominatedUntilNanos = nowNanos + getElectionNanos();
+            share.sendEntry(peer, QuotaEntry.newBuilder().setNomination(true));
+        }
+    }
+
     private boolean startAggregate(long nowNanos) {
         if (aggregate != null || loan != null || closed || !peers.canAggregate) {
             return false;
@@ -272,7 +281,7 @@ final class QuotaProtocol {
         peers.wakeIdlePeers();
         aggregate = new ShareAggregate(peers, share, this::servePending, nowNanos);
         setRole(QuotaRole.AGGREGATOR);
-        aggregate.collectShares(true, nowNanos);
+        aggregate.collectShares(pending.hasWaiters(), nowNanos);
         return true;
     }
 
@@ -315,7 +324,7 @@ final class QuotaProtocol {
     /** {@code entry} was sent after {@code echoNanos}. */
     void onEntry(PeerSession peer, QuotaEntry entry, long echoNanos, long nowNanos) {
         switch (entry.getBodyCase()) {
-            case CANDIDACY -> startAggregate(nowNanos);
+            case CANDIDACY -> onCandidacy(peer, nowNanos);
             case NOMINATION -> startAggregate(nowNanos);
             case SHARE_REQUEST -> onShareRequest(peer, entry.getShareRequest(), nowNanos);
             case SHARE_OFFER -> onShareOffer(peer, entry.getShareOffer(), nowNanos);

@@ -237,7 +237,7 @@ final class ShareAggregate {
         boolean held = nowNanos < holdUntilNanos
                 || collecting
                 || isAwaitingLenders(nowNanos)
-                || loans.isPressureHigh();
+                || (loans.isPressureHigh() && needsAllShares(nowNanos));
         int units = computeNeededUnits(nowNanos);
         if (!held && (loans.isPressureHigh() || units != loans.getRequest().getMaxUnits())) {
             loans.startRound(QuotaPressure.QUOTA_PRESSURE_LOW, units, nowNanos);
@@ -247,6 +247,12 @@ final class ShareAggregate {
         if (!held && units > 0) {
             lastNeededNanos = nowNanos;
         }
+    }
+
+    /** Whether the shares could not cover every gateway's demand with headroom. What the lenders keep stands for theirs. */
+    private boolean needsAllShares(long nowNanos) {
+        double utilization = (demand.getLevel(nowNanos) - 1) / share.getBurst() + 1 - share.getFraction();
+        return utilization * THRESHOLDS.headroomFactor() > 1 || share.isShort(nowNanos) || share.getOwnCapacity() < 1;
     }
 
     /** Returns the part of each peer's share that covers the demand with headroom, rounded up to a step. */

@@ -55,7 +55,7 @@ final class ShareLoan {
     void onRequest(ShareRequest newRequest, long nowNanos) {
         boolean firstAnswer = offerId == 0 || newRequest.getRound() != request.getRound();
         request = newRequest;
-        offerUnits(computeUnits(), firstAnswer, nowNanos);
+        offerUnits(computeUnits(nowNanos), firstAnswer, nowNanos);
     }
 
     void onAck(ShareAck ack, long nowNanos) {
@@ -73,7 +73,7 @@ final class ShareLoan {
         if (!aggregator.isInContact(nowNanos)) {
             return;
         }
-        int units = computeUnits();
+        int units = computeUnits(nowNanos);
         if (Math.abs(units - offeredUnits) >= STEP_UNITS || (units != offeredUnits && units % WHOLE_UNITS == 0)) {
             offerUnits(units, false, nowNanos);
         } else if (!confirmed) {
@@ -113,8 +113,30 @@ final class ShareLoan {
                                 .setTokens(tokens)));
     }
 
-    private int computeUnits() {
-        return WHOLE_UNITS;
+    private int computeUnits(long nowNanos) {
+        double keptCapacity = computeKeptCapacity(nowNanos);
+        double keptFraction =
+                keptCapacity < 1 || share.getOwnCapacity() < 1 ? 0 : keptCapacity / share.getOwnCapacity();
+        return Math.clamp((long) ((1 - keptFraction) * WHOLE_UNITS), 0, Math.min(request.getMaxUnits(), WHOLE_UNITS));
+    }
+
+    /** Under high pressure, only a large and steady demand is sure to spend what is kept for it. */
+    private double computeKeptCapacity(long nowNanos) {
+        DemandMeter demand = share.localDemand;
+        if (request.getPressureValue() < QuotaPressure.QUOTA_PRESSURE_HIGH_VALUE) {
+            return demand.getCapacityWithHeadroom(nowNanos);
+        }
+        double level = demand.getLevel(nowNanos);
+        if (!share.isCritical() && aggregator.isUnreliable(nowNanos)) {
+            // Tokens may not come back in time, and requests arrive in clumps.
+            double steadyLevel = THRESHOLDS.headroomFactor() * demand.getMeanLevel(nowNanos) + (canWait() ? 0 : 1);
+            return Math.max(level, Math.min(demand.getPeak(nowNanos), steadyLevel));
+        }
+        if (Math.min(level / 2, share.getOwnCapacity()) >= THRESHOLDS.minKeptTokens()
+                && !(canWait() && demand.hasBurstEnded(nowNanos))) {
+            return level;
+        }
+        return canWait() ? 0 : demand.getPeak(nowNanos);
     }
 
     /** Whether a request without a token can wait for the aggregator's reply. A critical one does not need to. */
