@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.simulator;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -135,6 +136,19 @@ class TenantSharesTest {
 
         assertThat(others.getLossRatio(1, 45)).isLessThan(0.003);
         assertThat(run.getGoodput(1, 45)).isGreaterThan(0.97 * 600);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CRITICAL", "BULK"})
+    void smallTenantsKeepTheirSharesWhereTheWorkersLackCpuTime(Priority priority) {
+        TenantRun run = new TenantRun(new Pool(priority, 3, 12, 30, priority == Priority.CRITICAL ? 180 : 1000, 100_000), 1);
+        run.world.workers.forEach(worker -> worker.cpus = new CpuHost(run.world.time, 3));
+        Source others = run.addSource(800, run.createZipfCallers(30_000));
+        Source flood = run.addSource(1200, useOwnKey("flood"));
+        finishAfter(run, 15);
+
+        assertThat(flood.getLossRatio(5, 15)).isGreaterThan(0.5);
+        assertThat(others.getLossRatio(5, 15)).isLessThan(priority == Priority.CRITICAL ? 0.02 : 0.001);
     }
 
     @Test

@@ -185,8 +185,13 @@ public final class CapacityAdmission {
         congestedNanos = nowNanos;
         cpuLimitedUntilNanos = nowNanos + model.getPolicy().getDeadlineNanos();
         rank.recordContention(false);
-        return stretchWait(machine.estimateWaitNanos(claim, waitingCount.applyAsInt(rank.value) + 1, nowNanos), rank)
-                        > (long) ((double) slackNanos * getMaxWaitShare(nowNanos))
+        int callCount = waitingCount.applyAsInt(rank.value) + 1;
+        long waitNanos = machine.estimateWaitNanos(claim, callCount, nowNanos);
+        if (rank.isWithinShare() && rank.overtakes) {
+            // It takes the turn of whichever attempt ends next, on any machine.
+            waitNanos = Math.min(waitNanos, callCount * model.responseTime.getMeanNanos() / Math.max(1, replicas.countInFlight(queueDigest)));
+        }
+        return stretchWait(waitNanos, rank) > (long) ((double) slackNanos * getMaxWaitShare(nowNanos))
                 ? refuse("has " + replicas.countReplicas(queueDigest) + " ready replicas, whose workers lack CPU time")
                 : null;
     }
