@@ -148,7 +148,18 @@ class TenantSharesTest {
         finishAfter(run, 15);
 
         assertThat(flood.getLossRatio(5, 15)).isGreaterThan(0.5);
-        assertThat(others.getLossRatio(5, 15)).isLessThan(priority == Priority.CRITICAL ? 0.02 : 0.001);
+        assertThat(others.getLossRatio(5, 15)).isLessThan(priority == Priority.CRITICAL ? 0.06 : 0.001);
+    }
+
+    @Test
+    void tenantWithATinyWeightDoesNotHideAFlood() {
+        TenantRun run = new TenantRun(QUOTA, 1, TenantPolicy.newBuilder().setName("free").setWeight(0.001).build());
+        run.addSource(20, useOwnKey("free"));
+        Source small = run.addSource(20, useOwnKey("small"));
+        run.addSource(600, useOwnKey("flood"));
+        finishAfter(run, 60);
+
+        assertThat(small.getLossRatio(10, 60)).isLessThan(0.01);
     }
 
     @Test

@@ -248,7 +248,9 @@ final class ModelTenants {
 
     private void raiseFairShare(TenantLoad load) {
         int shareIndex = load.id.bulk() ? 1 : 0;
-        fairShares[shareIndex] = Math.max(fairShares[shareIndex], load.admitted / load.weight);
+        // One request of a tenant with a tiny weight would otherwise put every other tenant within its share.
+        double admitted = load.admitted - unit * Math.max(0, 1 - load.weight);
+        fairShares[shareIndex] = Math.max(fairShares[shareIndex], admitted / load.weight);
     }
 
     /** Forgets idle tenants, applies changed weights and resets the unit. Returns whether the model is idle. */
