@@ -51,8 +51,3 @@ Not run here:
 - **No time:** XFS and Btrfs, and mutations for the checks of keys, canaries, right answers and cached files.
 
 `bench` still cannot detect a quota excess below rate × latency.
-
-## Refusals after the first fault of eight gateways
-
-`QuotaFaultTest` with 8 gateways and a quota of 128, a share of exactly 4 tokens, refused requests at a fifth of the quota in seed 16. That happened while the leader sent
-one more message, which shifted the simulation's random numbers. The message is no longer sent in a pool without workers, so the test passes, but the cause was not found.

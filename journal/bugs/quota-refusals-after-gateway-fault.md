@@ -29,6 +29,11 @@ bound in the second. Only a majority's round trip for every request would leave 
 A trace of those 32 refusals shows that (2) is (1) and (3). A small share runs out by chance, and its gateway borrows whole shares for a moment. In 28 cases the lender's aggregator had
 died with such a loan or a partial one. In four, the survivors had pooled their three quarters of the quota, and their bucket was empty.
 
+Shares of 4 tokens make (2) rare, not impossible. `QuotaFaultTest` with 8 gateways and a quota of 128 once failed in one seed. In 1,500 seeds, one
+of 15,000 faults had refusals, 20 of 9.8 million decisions. The isolated gateway was the aggregator of two models, and the first request that was
+refused arrived 18 ms after the isolation, so a lender had lent what it needed. The test's 200 faults of that size therefore fail on about 1% of the builds
+that change the order of the simulation's random numbers.
+
 quota-partial-loans.md and quota-pause-backlog.md have earlier ones.
 
 **Test:** Four tests in `QuotaContinuityTest` that name this file are expected to fail.
