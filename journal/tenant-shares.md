@@ -55,6 +55,9 @@ because 45% of Zipf traffic comes from tenants that send less than one request a
 - Every experiment in virtual time passed while the first run on real processes lost 0.9%: proxies avoid a gateway for seconds, and the
   experiments' traffic never moved. A prefetch had one reserve for all of its tokens, so a small tenant's request drew the flood's
   demand from the reserve.
+- On 24 real gateways, a lasting flood kept a queue as long as its deadline, and 1,200 of its requests a second missed it. Requests that
+  overtook the queue saw short waits, and each of them ended the detector's interval, so the overload was never recognized. They
+  now do not count. In virtual time, the flood's p99 fell from 1,930 to 860 ms, and its missed deadlines from 504 to 0.
 - The top tenant of plain Zipf traffic is not demoted while all are served, because that would lengthen the tail of a critical model.
 
 ## Costs

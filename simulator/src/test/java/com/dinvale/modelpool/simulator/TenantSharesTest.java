@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.simulator;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -14,6 +13,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class TenantSharesTest {
@@ -141,7 +141,8 @@ class TenantSharesTest {
     @ParameterizedTest
     @EnumSource(names = {"CRITICAL", "BULK"})
     void smallTenantsKeepTheirSharesWhereTheWorkersLackCpuTime(Priority priority) {
-        TenantRun run = new TenantRun(new Pool(priority, 3, 12, 30, priority == Priority.CRITICAL ? 180 : 1000, 100_000), 1);
+        TenantRun run =
+                new TenantRun(new Pool(priority, 3, 12, 30, priority == Priority.CRITICAL ? 180 : 1000, 100_000), 1);
         run.world.workers.forEach(worker -> worker.cpus = new CpuHost(run.world.time, 3));
         Source others = run.addSource(800, run.createZipfCallers(30_000));
         Source flood = run.addSource(1200, useOwnKey("flood"));
@@ -153,13 +154,26 @@ class TenantSharesTest {
 
     @Test
     void tenantWithATinyWeightDoesNotHideAFlood() {
-        TenantRun run = new TenantRun(QUOTA, 1, TenantPolicy.newBuilder().setName("free").setWeight(0.001).build());
+        TenantRun run = new TenantRun(
+                QUOTA,
+                1,
+                TenantPolicy.newBuilder().setName("free").setWeight(0.001).build());
         run.addSource(20, useOwnKey("free"));
         Source small = run.addSource(20, useOwnKey("small"));
         run.addSource(600, useOwnKey("flood"));
         finishAfter(run, 60);
 
         assertThat(small.getLossRatio(10, 60)).isLessThan(0.01);
+    }
+
+    @Test
+    void lastingFloodAtManyGatewaysIsRefusedInsteadOfMissingItsDeadline() {
+        TenantRun run = new TenantRun(new Pool(Priority.BULK, 24, 75, 100, 2000, 100_000), 1);
+        run.addSource(3300, run.createZipfCallers(30_000));
+        Source flood = run.addSource(7200, useOwnKey("flood"));
+        finishAfter(run, 8);
+
+        assertThat(flood.getP99Millis(5, 8)).isLessThan(1300);
     }
 
     @Test

@@ -137,7 +137,10 @@ public final class CapacityAdmission {
                 waitNanos + executionNanos < model.getPolicy().getDeadlineNanos() / THRESHOLDS.negligibleWaitDivisor();
         boolean tolerated =
                 waitNanos + executionNanos < model.getPolicy().getDeadlineNanos() / THRESHOLDS.toleratedWaitDivisor();
-        updateOverload(shallow, tolerated, nowNanos);
+        // A request that overtakes waiting calls does not see their backlog, and must not end it.
+        if (!rank.overtakes || waitingCount.applyAsInt(rank.value) == countWaitingCalls()) {
+            updateOverload(shallow, tolerated, nowNanos);
+        }
         boolean dispatchable = replicas.acceptsDispatch(target, rank);
         double waitShare = dispatchable ? THRESHOLDS.maxWaitShare() : getMaxWaitShare(nowNanos);
         boolean shed = overloaded && !dispatchable && !negligible;
@@ -189,7 +192,9 @@ public final class CapacityAdmission {
         long waitNanos = machine.estimateWaitNanos(claim, callCount, nowNanos);
         if (rank.isWithinShare() && rank.overtakes) {
             // It takes the turn of whichever attempt ends next, on any machine.
-            waitNanos = Math.min(waitNanos, callCount * model.responseTime.getMeanNanos() / Math.max(1, replicas.countInFlight(queueDigest)));
+            waitNanos = Math.min(
+                    waitNanos,
+                    callCount * model.responseTime.getMeanNanos() / Math.max(1, replicas.countInFlight(queueDigest)));
         }
         return stretchWait(waitNanos, rank) > (long) ((double) slackNanos * getMaxWaitShare(nowNanos))
                 ? refuse("has " + replicas.countReplicas(queueDigest) + " ready replicas, whose workers lack CPU time")
