@@ -68,3 +68,10 @@ The links are opened within 10 s of a welcome, and only if it names the leader's
 
 An idle link can die unnoticed, so one whose hello has no answer for 1.75 s is replaced. That would also drop the links of a leader that is only busy, and the first version's
 profile showed handshakes again. A node now tests such a link with a message that the controller's link thread answers by itself. [leader-threads.md](leader-threads.md) has the measurements.
+
+## Workers that are gone with the leader
+
+In `ledger-scale` on 142 machines, a zone was paused with the leader. The next one led 2.8 s later, and its live workers had joined after a further 1.3 s. But it ordered the receipts' loads only after 4 s of its term, and the invoices' after 8 s.
+It waited 3.5 s for the missing workers, and then counted their replicas for as long as any one gateway that had listed them still had a link; an idle link takes up to 8 s to close. Four fifths of the links had closed before the term began.
+
+A worker that most gateways report as unreachable now counts as gone, and discovery ends when every worker of the directory has reported or is gone. The gain was measured only in virtual time (`ReachabilityTest`): the first load is ordered within 1 s instead of after 3.5 s.

@@ -79,7 +79,7 @@ public final class LeaderCore implements AutoCloseable {
         revision = initialRevision;
         reportedRevision = initialRevision;
         planner = new Planner(scheduler, host::getReceiveLagNanos, term, host::sendAssignment);
-        planner.setExpectedWorkerCount(knownWorkers.size());
+        planner.setDirectorySize(knownWorkers.size());
         planner.applyPolicy(policy);
         tracker = new Tracker(scheduler, random);
         registry = new WorkerRegistry(knownWorkers);
@@ -100,7 +100,7 @@ public final class LeaderCore implements AutoCloseable {
         revisionPending &= revision <= initialRevision;
         if (RolloutCommands.getLastEditedRevision(policy.getSettings()) > initialRevision) {
             // The loads of an acknowledged change must not wait for the worker directory.
-            planner.setExpectedWorkerCount(0);
+            planner.stopAwaitingDirectory();
         }
         planner.applyPolicy(policy);
         publishRoutings();

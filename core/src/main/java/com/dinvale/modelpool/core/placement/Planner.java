@@ -74,6 +74,7 @@ public final class Planner {
     private boolean discovering = true;
     private boolean planned;
     private long lastDiscoveryNanos;
+    private int directorySize;
     private int expectedWorkerCount;
     private long membershipVersion;
 
@@ -99,14 +100,20 @@ public final class Planner {
     }
 
     /** {@code workerCount} is the size of the worker directory at the start of the term. */
-    public void setExpectedWorkerCount(int workerCount) {
+    public void setDirectorySize(int workerCount) {
+        directorySize = workerCount;
         expectedWorkerCount = workerCount;
+    }
+
+    /** Planning no longer waits for workers that keep joining. */
+    public void stopAwaitingDirectory() {
+        expectedWorkerCount = 0;
     }
 
     /** Takes the time since the pool last changed under an earlier leader, which may have failed before it planned that. */
     public void setInheritedChangeAge(long ageNanos) {
         if (ageNanos < LIVENESS.maxDiscoveryNanos()) {
-            expectedWorkerCount = 0;
+            stopAwaitingDirectory();
         }
     }
 
@@ -241,8 +248,15 @@ public final class Planner {
         writer.finishRound();
     }
 
-    /** Ends when workers have stopped joining, and either every reserve has been found or the rest had time to join. */
+    /**
+     * Ends when the gateways confirm that the missing workers are gone. Otherwise it ends when workers have stopped joining,
+     * and either every reserve has been found or the rest had time to join.
+     */
     private boolean isDiscoveryComplete(long termNanos) {
+        if (workers.accountsForDirectory(directorySize)
+                && state.getLateWorkers().isEmpty()) {
+            return true;
+        }
         if (!state.getLateWorkers().isEmpty()) {
             return false;
         }

@@ -52,6 +52,19 @@ class ReachabilityTest {
     }
 
     @Test
+    void newLeaderReplacesAtOnceWhatMostGatewaysCannotReach() {
+        List<SimulatedWorker> lost = pool.listHolders(MODEL).subList(0, 1);
+        lost.forEach(SimulatedWorker::kill);
+        int loadCount = pool.loadCount;
+
+        pool.replaceLeader(0.1);
+
+        assertThat(pool.advanceUntil(() -> pool.loadCount > loadCount)).isLessThan(1);
+        pool.waitUntilSettled();
+        assertThat(pool.loadCount).isEqualTo(loadCount + lost.size());
+    }
+
+    @Test
     void workerThatHalfOfTheGatewaysReachStays() {
         partitionWorkers(2, pool.listHolders(MODEL).subList(0, 2));
         pool.advanceSeconds(20);

@@ -2,12 +2,14 @@ package com.dinvale.modelpool.core.placement.state;
 
 import com.dinvale.modelpool.api.proto.LinkedWorker;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The workers that have not reported to this leader, although a gateway has a link to them. Their replicas serve, so they
- * count toward reserves and demand, and are not replaced.
+ * count toward reserves and demand, and are not replaced. One to which most gateways have no link is unreachable instead.
  */
 public final class LateWorkers {
     /** The replicas of one model. {@code slotCount} has all slots of their workers. */
@@ -19,6 +21,9 @@ public final class LateWorkers {
 
     private final Map<String, Entry> entriesByWorker = new HashMap<>();
     private final Map<String, Totals> totalsByModel = new HashMap<>();
+
+    /** For each worker that has not reported, the gateways that have no link to it. */
+    private final Map<String, Set<String>> unlinkedGatewaysByWorker = new HashMap<>();
 
     public boolean isEmpty() {
         return entriesByWorker.isEmpty();
@@ -40,6 +45,11 @@ public final class LateWorkers {
 
     /** Returns whether the worker was late. */
     boolean removeWorker(String workerId) {
+        unlinkedGatewaysByWorker.remove(workerId);
+        return removeEntry(workerId);
+    }
+
+    private boolean removeEntry(String workerId) {
         Entry entry = entriesByWorker.remove(workerId);
         if (entry != null) {
             updateTotals(entry.worker(), -1);
@@ -47,12 +57,23 @@ public final class LateWorkers {
         return entry != null;
     }
 
-    /** Only the gateway that has listed the worker counts, because another may be starting. */
+    /** Another gateway than the one that has listed the worker may be starting, so it does not decide alone. */
     void removeLink(String gatewayId, String workerId) {
+        unlinkedGatewaysByWorker.computeIfAbsent(workerId, _ -> new HashSet<>()).add(gatewayId);
         Entry entry = entriesByWorker.get(workerId);
         if (entry != null && entry.gatewayId().equals(gatewayId)) {
-            removeWorker(workerId);
+            removeEntry(workerId);
         }
+    }
+
+    /** Returns how many workers are unreachable, and takes them for late no longer. */
+    int removeUnreachableWorkers(int gatewayCount) {
+        List<String> ids = unlinkedGatewaysByWorker.entrySet().stream()
+                .filter(entry -> 2 * entry.getValue().size() > gatewayCount)
+                .map(Map.Entry::getKey)
+                .toList();
+        ids.forEach(this::removeEntry);
+        return ids.size();
     }
 
     /** Forgets the replicas of a model, because their version may have left service. */
@@ -74,6 +95,7 @@ public final class LateWorkers {
 
     void removeAll() {
         entriesByWorker.clear();
+        unlinkedGatewaysByWorker.clear();
         totalsByModel.clear();
     }
 

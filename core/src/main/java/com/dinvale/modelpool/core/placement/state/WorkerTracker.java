@@ -162,8 +162,10 @@ public final class WorkerTracker {
             }
         }
         for (String id : report.getUnreachableWorkerIdsList()) {
-            state.getLateWorkers().removeLink(gatewayId, id);
             WorkerState worker = findWorker(id);
+            if (worker == null || worker.findReportedReplicas() == null) {
+                state.getLateWorkers().removeLink(gatewayId, id);
+            }
             if (worker != null) {
                 worker.recordMissingLink(gatewayId, livenessClock.getNanos());
                 doubtfulWorkers.add(worker);
@@ -184,6 +186,24 @@ public final class WorkerTracker {
                     "ejected",
                     message);
         }
+    }
+
+    /**
+     * Returns whether some of the {@code directorySize} workers are unreachable for most gateways, and all others have
+     * reported. Those must be the majority, because otherwise the pool is probably starting.
+     */
+    public boolean accountsForDirectory(int directorySize) {
+        long gatewayCount = state.getPolicy().getSettings().getGatewaysList().stream()
+                .filter(gateway -> !gateway.getQuotaSuspended())
+                .count();
+        int unreachableCount = state.getLateWorkers().removeUnreachableWorkers((int) Math.max(1, gatewayCount));
+        if (unreachableCount == 0) {
+            return false;
+        }
+        long reportedCount = state.getOccupancies().stream()
+                .filter(occupancy -> occupancy.getWorker().isAssignable())
+                .count();
+        return reportedCount > unreachableCount && reportedCount + unreachableCount >= directorySize;
     }
 
     /** Classifies silent and unreachable workers. */
