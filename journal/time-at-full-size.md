@@ -5,3 +5,87 @@
 `ledger-scale` offers 100,000 requests and 2.2 GB of inputs a second. One machine of 32 cores can run a quarter of it at most,
 and there the generator, the proxies, the gateways and 45 workers share their CPUs. It cannot show which role saturates first
 at full size, what 24 gateways cost one another, or how long the loads of a lost zone take when they cross a network.
+
+## Set-up
+
+`modelpool host ledger-scale --compute wait --size-scale 1/256`, with 180 workers, 24 gateways, 50,512 models, 30,000 tenants, TLS and proxies.
+It ran on 142 virtual machines with 716 AMD EPYC cores: 90 of four cores with two workers each, 24 of six with a gateway, 24 of eight with a generator and
+three proxies, three controllers and the store. Partitions were pauses. Each figure is from one run.
+
+These machines are part of the result. Their traffic goes through user-space tunnels on their own cores, the least round trip is 2 ms, their speeds
+differ by up to 2x, and the hypervisors withheld about 60 cores throughout.
+
+The *limit* is the least time that these machines allow. For a request, it is the compute time, two round trips of 2 ms, and its input twice at 90 MB/s
+(the median of one stream, [measured earlier](real-machines.md)); the slowest 1% have the input of the 99th percentile. For a phase, it is the model's load time.
+
+## The table
+
+Commit 5f72d1fa. The times of requests are those of the results over all 150 s, from `modelpool check`. They are the means between the 45th and 55th percentile, and above the 99th.
+
+| Requests | In time | Typical (limit), ms | Client and proxy + gateway and links + queue + model | Slowest 1% (limit), ms | The same parts |
+|---|---|---|---|---|---|
+| Receipts | 91.9%; 99.76% before the zone event | 60 (36) | 10 + 19 + 0 + 31 | 178 (56) | 35 + 112 + 1 + 32 |
+| Invoices | 83.7% | 278 (107) | 15 + 54 + 107 + 102 | 1,923 (148) | 45 + 232 + 1,544 + 102 |
+| Fast models | 70.5% | 17 (5) | 8 + 8 + 0 + 1 | 54 (5) | 30 + 23 + 0 + 1 |
+| Shared models | 98.96% | 35 (9) | 12 + 16 + 1 + 6 | 411 (9) | 122 + 224 + 59 + 6 |
+| Customers' models | 99.57% | 36 (9) | 12 + 17 + 0 + 6 | 3,698 (100, with a median load) | 478 + 422 + 2,791 + 6 |
+
+The phases are from `benchmarks/scale/phases.py`. A machine has finished when its replica is ready. The parts are the means of the first 90%, counted from the start of the phase.
+
+| Phase | Loads | Limit, s | Half; 90%; last, s | Waiting for the leader's order + for the artifact + in the model's load, s | Why the last were last |
+|---|---|---|---|---|---|
+| Surge, invoices | 122 | 3 | 3.2; 6.2; 43.9 | 0.4 + 0.1 + 3.0 | A fault: their workers were paused during the load |
+| A tenth of the workers fail, receipts | 18 | 3 | 4.3; 4.3; 4.4 | 0.7 + 0.0 + 3.0 | Waiting: a paused worker is noticed later than a killed one |
+| The same, shared models | 145 | 3 | 7.7; 12.0; 38.2 | 2.8 + 1.6 + 3.0 | Waiting for their order, for 21 s. These include loads for new demand |
+| The leader's zone is cut off, receipts | 50 | 3 | 42.4; 43.2; 43.3 | 28.2 + 0.6 + 3.0 | Waiting: over half are the moves back to the zone, which returned after 35 s. The replacements were ordered from 7 s on |
+| The same, shared models | 200 | 3 | 23.2; 34.2; 42.6 | 17.9 + 1.1 + 3.0 | Waiting for the new leader, and then for the zone |
+
+The machines' time is from each one's `/proc/stat`, in percent. Sending is the kernel's time in system calls and interrupts. The tunnel's process is a part of the first two columns, 5 to 11 points in all.
+
+| Machines, seconds 25 to 55 | Computing | Sending | On disk | Withheld by the hypervisor | Waiting for requests |
+|---|---|---|---|---|---|
+| Generators and proxies | 15 | 20 | 0 | 11 | 53 |
+| Gateways | 19 | 30 | 0 | 6 | 44 |
+| Workers | 14 | 19 | 0 | 6 | 60 |
+| Controllers | 16 | 8 | 0 | 2 | 73 |
+
+Invoices reached 90% of their bound after 6.4 s (limit 3.1), and 5,984/s with a tenth of the workers down (goal 5,700). Without the zone they got 3,550/s (goal 4,400).
+One goal of 17 was met. P1, P4 and P5 held; P2, P3, P6 and P8 were violated.
+
+## Before the changes for 50,000 models
+
+The first run was at 93d99745, on the same layout. It was healthy until the first change of a model, and then collapsed.
+
+| | 93d99745 | 5f72d1fa |
+|---|---|---|
+| Receipts in time in the first 75 s | 38.6% | 99.76% |
+| Invoices at 90% of their bound after; per second with a tenth of the workers down | 45 s; 2,838 | 6.4 s; 5,984 |
+| Customers' requests in time | 59.7% | 99.57% |
+| Changes acknowledged; their median time | 241; 6.0 s | All 705; 0.39 s |
+| A gateway's cores for garbage collection; for storing the policy | 0.47; 0.24 | 0.04; 0.04 |
+| The store's cores; connections that it reset | 1.2; 10,066 | 0.27; 95 |
+
+The causes were that a gateway copied and stored the whole policy for each change ([policy-deltas.md](policy-deltas.md)), that concurrent writers stopped the leader for good
+([the bug](bugs/fence-entered-from-two-threads.md)), that each fetch opened four TLS connections ([store-connections.md](store-connections.md)), and that stalling gateways lent away
+their quota ([quota-owner.md](quota-owner.md)). They were not run separately at this size.
+
+## What stands in the way
+
+The machines mostly wait, but the requests do not wait for a model or a slot. They wait between the client and the worker.
+
+1. **One thread of each gateway.** At 4,200 requests/s, the routing thread of the sampled gateway used 0.68 cores, or 160 µs per request, beside stolen time. It needs 6 µs when saturated, because
+   requests then share their wake-ups. When a third of the gateways is cut off, the others get 6,250 requests/s each, and 10 to 40% of the receipts are late. More gateways were not tried.
+2. **Young collections** stopped that gateway for 21 to 27 ms about twice a second. That is half of the fast models' deadline.
+3. **The new leader's first orders** came 7 s after the cut for the receipts, and after 11 s for the invoices. It was elected after 2.8 s, and then waited for the workers of the lost zone.
+
+A second run of 60 s without faults compared collectors side by side, on six gateways each. Its hosts were slower, and some gateways of each kind collapsed, so only the pauses are comparable.
+
+| A gateway's collector | Mean pause on the three best hosts, ms | Fast requests past their deadline on those, % |
+|---|---|---|
+| Serial | 24, 24, 26 | 5.7 to 9.8 |
+| Serial with `MaxTenuringThreshold=1` | 18, 18, 19 | 6.3 to 6.7 |
+| Parallel with three threads and that threshold | 9, 10, 12 | 3.6 to 6.0 |
+| ZGC with 768 MiB | Not logged | 6.8 to 12.3 |
+
+I had expected ZGC to remove those misses. In the same run, workers with C1's profiles and C2 after 6,000 calls used 11.2 s of CPU time per host in 24 s, against 13.3 s (45 hosts each, after about two minutes
+of load). Their totals since the start were about equal, so the compilation had only just paid for itself.
