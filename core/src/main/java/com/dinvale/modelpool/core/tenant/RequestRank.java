@@ -54,6 +54,7 @@ public final class RequestRank {
     public final boolean overtakes;
 
     private final @Nullable Recorder recorder;
+    private boolean contended;
 
     RequestRank(
             @Nullable Recorder recorder,
@@ -72,6 +73,11 @@ public final class RequestRank {
         this.precedingSlots = precedingSlots;
         this.queueFraction = queueFraction;
         this.overtakes = overtakes;
+    }
+
+    /** Whether {@link #recordContention} has been called for a request with a tenant or a priority. */
+    public boolean isContended() {
+        return contended;
     }
 
     public boolean isWithinShare() {
@@ -104,6 +110,7 @@ public final class RequestRank {
     /** The request is refused for lack of a token if {@code quota}; otherwise it is refused or waits for lack of slots. */
     public void recordContention(boolean quota) {
         if (recorder != null) {
+            contended = true;
             recorder.recordContention(quota);
         }
     }

@@ -141,6 +141,16 @@ class BatchRoutingTest {
     }
 
     @Test
+    void refusalOnAnIdlePoolDoesNotMentionAShare() {
+        pool.addModel("model", Priority.CRITICAL, 500);
+        pool.nextCaller = new Caller("key", "acme", "acme", false);
+        Request request = pool.sendRequest(0, "model");
+
+        assertThat(request.getStatus()).isEqualTo("NO_CAPACITY");
+        assertThat(request.failure.message()).endsWith("has no ready replica");
+    }
+
+    @Test
     void requestsThatCannotBeJoinedGetNoDeeperQueue() {
         addModel(Priority.STANDARD, 32, 1, 20, 1);
         pool.workers.forEach(worker -> worker.processes.getFirst().joinable = false);

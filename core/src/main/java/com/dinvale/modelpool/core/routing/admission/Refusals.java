@@ -58,9 +58,10 @@ public final class Refusals {
         return BigDecimal.valueOf(rate).stripTrailingZeros().toPlainString() + " requests/s";
     }
 
-    /** Adds the tenant to a refusal for quota or capacity. */
+    /** Adds the tenant to a refusal for lack of tokens or of idle slots. */
     public static Failure nameTenant(Failure refusal, Caller caller, RequestRank rank) {
-        if ((caller.tenant().isEmpty() && !caller.bulk())
+        if (!rank.isContended()
+                || (caller.tenant().isEmpty() && !caller.bulk())
                 || (refusal.reason() != Reason.QUOTA_EXCEEDED && refusal.reason() != Reason.NO_CAPACITY)) {
             return refusal;
         }
