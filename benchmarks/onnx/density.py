@@ -121,6 +121,10 @@ def read_footprint(pid: int) -> Any:
     return np.sum([(each.memory_full_info().pss / 2**20, each.num_threads(), each.num_fds()) for each in processes], 0)
 
 
+def kill_largest_child(pid: int) -> None:
+    max(psutil.Process(pid).children(), key=lambda process: process.memory_info().rss).kill()
+
+
 def format_latencies(latencies: list[float]) -> str:
     return (
         f"p50 {statistics.median(latencies):.1f} ms, p99 {np.percentile(latencies, 99):.1f}, max {max(latencies):.1f}"
@@ -224,8 +228,7 @@ def main() -> None:
             latencies += client.send_all(scan, 64, arguments.churn_rate)
         print(f"  critical: {format_latencies(critical_latencies.result())}, failed {dict(critical_client.failures)}")
         with measure_phase("crash", client, pids) as latencies:
-            victim = max(psutil.Process(pids["worker"]).children(), key=lambda process: process.memory_info().rss)
-            threading.Timer(1, victim.kill).start()
+            threading.Timer(1, kill_largest_child, [pids["worker"]]).start()
             latencies += client.send_all([requests[index] for index in indexes[:2000]], 64, 200)
 
 
