@@ -123,3 +123,20 @@ No goal for CPU time is met. At 200 requests/s, `mlp` took 0.73 and 0.48 ms long
   CPUs in another run, at 2.9 times in-process. Twice its rate would leave 240 µs for the whole request, which is about the program's own time.
 - For `minilm` and `image`, the model process costs 0 to 3% more than a minimal C++ server does (13,100 and 16,800 µs). The rest is the gateway and the worker at 110 to 160
   requests/s, on cold caches. In the second run the gateway was also still warming up; it took 430 and 1,250 to 1,550 µs otherwise.
+
+## 500 requests a second
+
+At this rate, a worker has had 67,000 requests after 135 s, so C2 is worth more than at 140. It needs profiles, though: without them it gains little.
+Side by side, in µs per request for each third, with the compilers' time in parentheses:
+
+| Worker | 500 requests/s for 135 s |
+|---|---|
+| No profiles, C2 after 100,000 calls | 312 (50), 281 (17), 254 (38) |
+| No profiles, C2 after 10,000 calls | 266 (178), 232 (7), 218 (3) |
+| Profiles and speculation, C2 after 10,000 calls | 243 (200), 173 (5), 161 (2) |
+| C1 only, with deeper inlining | 291 (27), 280 (2), 265 (2) |
+
+Without speculation, the third row is 5% slower. A model process gains 28% from the same options, for 1.3 s of compilation; deeper inlining or huge pages gain it 5% each.
+
+Profiles cost a worker with few requests 30%. To avoid that, I replayed a longer training run: a method that the training has compiled then starts at C1's tier without profiles, and
+`Tier2ProfileDelayFactor` delays its profiling. At 140 requests/s that was as fast as no profiles, but small methods reached C2 within a minute, for 1.8 s more in the compilers, and each start compiled 1,500 methods eagerly. It was not kept.
