@@ -76,6 +76,19 @@ The choice of value matters little. What mattered was which replicas may be evic
 | Only if its rate times its load time is below 1 | That stops, but a client that sends 100 requests to each of 4 models in turn is refused from its second cycle |
 | **After a pause of its load time; whatever its requests, unless a scan's replica is about to be free** | Neither fault |
 
+Sixteen equally busy models on 8 positions, for 60 s with a deadline of 5 s; in brackets, the earlier rule:
+
+| Load; requests/s of each | Success | Evictions | Failures after over 0.5 s |
+|---|---|---|---|
+| 0.1 s; 1 | 100% (50%) | 463 (66) | 0 (0) |
+| 0.1 s; 3 | 95% (51%) | 1,054 (36) | 0 (0) |
+| 0.1 s; 20 | 52% (49%) | 113 (8) | 0.3% (0) |
+| 1 s; 3 | 57% (53%) | 72 (30) | 4.3% (0) |
+| 1 s; 20 | 49% (49%) | 14 (10) | 2.8% (0) |
+| 3 s; 3 | 50% (52%) | 33 (28) | 0.7% (0) |
+
+Quick loads let such models take turns. The cost is in the last column: a request waits to see whether a replica has paused, and fails later than it did.
+
 A system test then showed six models with a deadline below their load time evicting one another 215 ms after each load, before any request had used it. Early eviction is now limited to models whose reload fits their deadline.
 
 An evicted model forgets its demand until its next request. Otherwise the 5 s for which a request counts as demand would load it again.

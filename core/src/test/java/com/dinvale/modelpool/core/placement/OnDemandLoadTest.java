@@ -118,6 +118,24 @@ class OnDemandLoadTest {
         assertThat(pool.evictionCount).isLessThan(6);
     }
 
+    /** Keeping 8 of the 16 models would serve half of the requests. Models take turns only where that serves more. */
+    @ParameterizedTest
+    @CsvSource({"100, 3, 0.9, 1300", "100, 20, 0.47, 160", "1000, 20, 0.47, 30", "3000, 3, 0.47, 50"})
+    void equallyBusyModelsDoNotThrash(long loadMillis, double rate, double minSuccessRatio, int maxEvictionCount) {
+        List<String> names = listNames("model-", 16);
+        startPool(4, 2, names);
+        pool.loadNanos = loadMillis * MILLISECOND;
+
+        SimulatedClient client = startClient(names, rate);
+        pool.advanceSeconds(60);
+
+        assertThat(client.computeSuccessRatio()).isGreaterThan(minSuccessRatio);
+        assertThat(pool.evictionCount).isLessThan(maxEvictionCount);
+        assertThat(client.replies)
+                .filteredOn(reply -> !reply.isSuccess() && reply.latencyNanos() > 500 * MILLISECOND)
+                .hasSizeLessThan(client.replies.size() / 20);
+    }
+
     @Test
     void coldRequestBesideBusyReplicasEndsLongBeforeItsDeadline() {
         startPool(1, 2, List.of("busy-0", "busy-1", "cold"));
