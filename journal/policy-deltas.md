@@ -66,7 +66,11 @@ which had skipped that revision and answered with the whole policy. A peer now s
 A worker's excerpt named all of its models, in every assignment and every revision. It now names the changed and the assigned ones. A worker that lacks the base says so in its
 report, and gets a whole one.
 
-Keys and tenants are left out of an update that does not change them. 0.4.0 expects all keys in each update, so that holds only beyond its limit of 1,000.
+Keys and tenants are left out of an update that does not change them. 0.4.0 expects all keys in each update, so its gateways still get them, and so do
+the log and a gateway's peers while the pool is within that release's limits.
+
+**A mistake.** At first every pool of up to 1,000 keys repeated them. In `ledger-scale`, each of 24 generators creates a key that names 500 models, which
+makes about 160 kB of keys. The leader's output rose from 5 to 38 MB/s when the changes began, which is what repeating them to 24 gateways and two followers accounts for.
 
 ## Committing
 
@@ -117,12 +121,29 @@ there is no comparison at that size.
 
 ## Measurements
 
-MEASUREMENTS
+`benchmarks/scale/catalog.py` runs three controllers, three gateways, two workers and the store on four CPUs of a busy machine, without inference
+traffic. The models share 2,000 to 5,000 artifacts. Each figure is one run, and the final pool is compared with the acknowledged changes.
+
+| | 50,000 models | 199,000 models |
+|---|---|---|
+| The whole pool in one `PUT` | 11.9 to 13.9 s | 24.6 to 26.2 s |
+| 20 changes/s, p99 in the first 10 s | 904, 1,180, 1,224 ms | 1,372 ms |
+| 20 changes/s, p99 in the next 10 s | 286, 290, 544 ms | 228 ms |
+| 100 changes/s offered | 89 to 92/s, p99 2.7 s | 98/s, p99 1.2 s |
+| 200 changes/s offered | 149/s, p99 3.8 s | 164/s, p99 2.8 s |
+| From the leader's death to an acknowledged change | 3.4 s | 1.1 s |
+| A gateway's restart | 7.6 s | 8.0 s |
+| A controller's restart | 10.1 s | 15.6 s |
+| The idle leader | 0.09 to 0.12 cores | 0.07 cores |
+| `GET /v1/pool` | 16.5 MB in 0.65 s | 66 MB in 1.7 s |
+
+The larger pool is no slower to change; the differences between the columns are within the machine's noise. The goal of 0.5 s at p99 is missed
+while the JVMs are cold. It was also missed by `ledger-scale` on 142 hosts, with a zone's loss in the run: 387 ms at p50 and 13 s at p99.
 
 ## What still costs more with more models
 
 - A gateway that is cut off from the leader, and lacks the base of a difference, gets the whole policy from a peer, on the request threads of both.
 - A restarted gateway gets the whole policy from the leader, although its disk has nearly all of it.
-- With up to 1,000 client keys, each update carries all of them.
+- With up to 1,000 client keys and 20,000 models, each log entry and each update between gateways carries all keys.
 - A page of a listing visits every name, off the event loop.
 - A restarted controller reads its snapshot and log several times: 15.6 s with 199,000 models.

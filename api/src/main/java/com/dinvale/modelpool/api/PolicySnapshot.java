@@ -350,8 +350,14 @@ public final class PolicySnapshot {
 
     /** Creates the update that turns {@code base} into this snapshot; from {@link #NONE}, a whole snapshot. */
     public PolicyUpdate createUpdate(PolicySnapshot base) {
+        return createUpdate(
+                base, base.getKeyCount() <= MAX_REPEATED_KEYS && base.getModelCount() <= MAX_COMPATIBLE_MODELS);
+    }
+
+    /** As the other overload. Only a receiver of release 0.4.0 needs {@code repeatsKeys}, which adds the unchanged keys. */
+    public PolicyUpdate createUpdate(PolicySnapshot base, boolean repeatsKeys) {
         ModelChanges changes = compareModels(base);
-        PolicyUpdate.Builder update = createUpdateHead(base, changes);
+        PolicyUpdate.Builder update = createUpdateHead(base, changes, repeatsKeys);
         update.getPolicyBuilder().addAllModels(changes.changed());
         return update.build();
     }
@@ -365,7 +371,7 @@ public final class PolicySnapshot {
     public SplitUpdate createSplitUpdate(PolicySnapshot base) {
         ModelChanges changes = compareModels(base);
         return new SplitUpdate(
-                createUpdateHead(base, changes).build(), changes.encodeChanged(Policy.MODELS_FIELD_NUMBER));
+                createUpdateHead(base, changes, false).build(), changes.encodeChanged(Policy.MODELS_FIELD_NUMBER));
     }
 
     /** As {@link #applyUpdate}, for the two parts of a {@link SplitUpdate}. */
@@ -376,12 +382,12 @@ public final class PolicySnapshot {
                 : next.readModels(encodedModels, UnknownFieldSet.newBuilder());
     }
 
-    private PolicyUpdate.Builder createUpdateHead(PolicySnapshot base, ModelChanges changes) {
+    private PolicyUpdate.Builder createUpdateHead(PolicySnapshot base, ModelChanges changes, boolean repeatsKeys) {
         Policy.Builder policy = settings.toBuilder().addAllRevokedDigestIds(revokedIds.listAddedIds(base.revokedIds));
         PolicyUpdate.Builder update = PolicyUpdate.newBuilder()
                 .setBaseRevision(base.getRevision())
                 .addAllRemovedModels(changes.listRemovedNames());
-        if (base.keys.getCount() > MAX_REPEATED_KEYS) {
+        if (!repeatsKeys && base.getKeyCount() > 0) {
             policy.addAllClientKeys(keys.listChanged(base.keys));
             update.setRetainsKeys(true)
                     .addAllRemovedKeys(keys.listRemoved(base.keys).listNames());

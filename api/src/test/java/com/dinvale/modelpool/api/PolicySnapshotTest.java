@@ -156,6 +156,11 @@ class PolicySnapshotTest {
 
         assertThat(update.getPolicy().getClientKeysCount()).isEqualTo(manyKeys ? 1 : keyCount);
         assertThat(update.getPolicy().getTenantsList()).isEmpty();
+        for (PolicyUpdate compact : List.of(
+                next.createUpdate(base, false), next.createSplitUpdate(base).head())) {
+            assertThat(compact.getPolicy().getClientKeysList()).containsExactly(createKey(-1));
+            assertThat(base.applyUpdate(compact).toPolicy()).isEqualTo(next.toPolicy());
+        }
         assertThat(applied.toPolicy()).isEqualTo(next.toPolicy());
         assertThat(applied.findKeyByHash(createKey(7).getKeySha256())).isNull();
         assertThat(applied.findKeyByHash(createKey(-1).getKeySha256())).isEqualTo(createKey(-1));

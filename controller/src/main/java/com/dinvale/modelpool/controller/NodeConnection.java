@@ -207,7 +207,8 @@ final class NodeConnection implements NodeSession {
                 sentRevision = update.revision();
 
             } else {
-                link.sendFrame(publisher.getUpdateFrame(baseRevision));
+                link.sendFrame(publisher.getUpdateFrame(
+                        baseRevision, !hello.getGateway().getReadsSplitUpdates()));
                 sentRevision = publisher.getPolicy().getRevision();
             }
             gapEndRevision = baseRevision + 1 < sentRevision ? sentRevision : gapEndRevision;

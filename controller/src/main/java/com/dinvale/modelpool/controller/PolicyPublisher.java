@@ -17,8 +17,10 @@ final class PolicyPublisher {
     /** An update to {@code revision}, which is being encoded off the event loop. */
     record LargeUpdate(long revision, long startNanos, CompletableFuture<PolicySnapshot.SplitUpdate> content) {}
 
+    private record FrameKey(long baseRevision, boolean compatible) {}
+
     private final RecentPolicies recentPolicies;
-    private final Map<Long, ByteBuf> updatesByBase = new HashMap<>();
+    private final Map<FrameKey, ByteBuf> updatesByBase = new HashMap<>();
     private final Map<Long, LargeUpdate> largeUpdatesByBase = new HashMap<>();
     private PolicySnapshot policy;
 
@@ -49,13 +51,13 @@ final class PolicyPublisher {
         return policy.hasLargeUpdate(recentPolicies.findPolicy(baseRevision));
     }
 
-    /** Returns a difference if {@code baseRevision} is recent, and otherwise the whole policy. */
-    ByteBuf getUpdateFrame(long baseRevision) {
+    /** Returns a difference if {@code baseRevision} is recent, and otherwise the whole policy. Release 0.4.0 needs {@code compatible}. */
+    ByteBuf getUpdateFrame(long baseRevision, boolean compatible) {
         PolicySnapshot base = recentPolicies.findPolicy(baseRevision);
         return updatesByBase.computeIfAbsent(
-                base.getRevision(),
+                new FrameKey(base.getRevision(), compatible),
                 _ -> Link.encodeFrame(ControllerMessage.newBuilder()
-                        .setPolicyUpdate(policy.createUpdate(base))
+                        .setPolicyUpdate(compatible ? policy.createUpdate(base) : policy.createUpdate(base, false))
                         .build()));
     }
 
