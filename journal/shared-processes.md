@@ -38,7 +38,7 @@ memory is derived. An explicit `memory` may be far above the real size, and a st
 | Freeing memory | At once, when the unload is queued | After the reply: a stopped bulk process would then delay a critical load |
 
 Every request that the worker has sent when it notices a crash counts as executing, and a large process takes tens of milliseconds to die. A kill under load
-quarantined up to seven models on four slots.
+quarantined up to eight models on four slots.
 
 ## What grew with the number of replicas
 
@@ -55,6 +55,19 @@ At 600 replicas a load cost the worker's loop 7.2 ms, and at 15,000 it now costs
 - I set the limit to 50,000 replicas. Each takes 6 KiB of the worker's heap, in no single place, so the default heap ends near 28,000. The limit now follows the heap.
 - I kept a spare beside a running shared process, whose start doubled the cost of the first 50 models. It is no longer replaced, so a crash now costs a process start.
   That and a warm-up with 300 loads took each of those 50 from 34 to 19 ms and from 0.94 to 0.24 MiB, and the very first result from 155 to 78 ms.
+
+## The limit
+
+With `-Xmx512m`, one worker held 25,000 replicas in 6.2 GiB, 74 threads and 178 descriptors. It loaded 317 a second on three CPUs that the other nodes and the client shared, at 4.2 ms each, and no request failed.
+
+Beside a scan of cold models, the p99 of a critical model that takes 5 ms was as follows. All nodes shared the three CPUs, which 250 loads a second saturate, and the last run had other load on the machine.
+
+| Loads a second | 50 | 150 | 200 | 250 | 100 |
+|---|---|---|---|---|---|
+| Without the scan; with it, ms | 9.3; 9.2 | 10.7; 9.6 | 8.6; 15.5 | 8.6; 54, and 4 of 1,500 refused | 13.9; 31 |
+
+Four kills of a shared process with 600 to 4,000 replicas failed no request. In a fifth, on busy CPUs, the eight quarantined models' process starts delayed the recovery by 5 s, and 224 of 2,000 requests
+were refused because too many models were loading. With memory for only 12 of 60 busy models, 464 were refused, most for lack of room. A reset connection would show which requests the dying process had never read, and so spare their models; that is not built.
 
 ## What remains
 

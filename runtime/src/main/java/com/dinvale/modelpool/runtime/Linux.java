@@ -25,6 +25,7 @@ public final class Linux {
     private static final int WNOHANG = 1;
     private static final int PR_SET_CHILD_SUBREAPER = 36;
     private static final int PR_SET_TIMERSLACK = 29;
+    private static final int PR_SET_THP_DISABLE = 41;
     private static final int PRIO_PROCESS = 0;
     private static final int MIN_NICE = -20;
 
@@ -58,6 +59,11 @@ public final class Linux {
             nanos += ThreadCounters.getCurrent().readProcessCpuNanos(pid);
         }
         return nanos;
+    }
+
+    /** From now on, each page fault of this process makes one page of the base size resident. */
+    static void disableHugePages() {
+        long _ = Libc.callWithArguments(findFunction("prctl"), PR_SET_THP_DISABLE, 1, 0, 0, 0);
     }
 
     /** Blocks until this process has used {@code nanos} more of CPU time, or a signal arrives. */

@@ -98,6 +98,8 @@ final class SharedMemoryMonitor implements AllocationHook.TensorAllocator {
     private long sampledBytes = ProcessMemory.readResidentBytes();
 
     SharedMemoryMonitor() {
+        // Otherwise the page faults would not bound a thread's memory on a host that uses them for every heap.
+        Linux.disableHugePages();
         AllocationHook.redirectTensors(OrtLibrary.findEntryPoint(), this);
         Thread.ofPlatform().name("memory-monitor").daemon().start(this::monitorProcess);
     }

@@ -181,6 +181,7 @@ class SharedProcessTest {
                 createOnnx(OnnxModels.writeRowLoop(directory.resolve("rows"))).setMemoryDerived(true));
         worker.loadModel(createOnnx(OnnxModels.writeTextCopies(directory.resolve("texts"))));
         ProcessHandle process = worker.listProcesses().getFirst();
+        assertThat(ProcessTree.readFile(process.pid(), "status")).containsPattern("THP_enabled:\\s+0");
         Tensor text = Tensor.createBytes("text", "x".repeat(10_000).getBytes(US_ASCII));
 
         List<CompletableFuture<Reply>> excessive = List.of(
@@ -270,8 +271,8 @@ class SharedProcessTest {
         worker.runOnLoop(_ -> {
             replies.add(worker.sendRequest("revoked", createShape(3000)));
             replies.add(worker.sendRequest("revoked", createShape(3001)));
+            worker.revokeLastModel();
         });
-        worker.changeModel(model.clearApproved());
 
         assertThat(replies)
                 .extracting(reply -> reply.join().message().getRefused().getCause())

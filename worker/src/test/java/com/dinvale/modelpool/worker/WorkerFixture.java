@@ -247,6 +247,14 @@ final class WorkerFixture implements AutoCloseable {
         });
     }
 
+    /** Revokes the model that was loaded last, right after the tasks that the loop has queued. */
+    void revokeLastModel() {
+        loop.execute(() -> {
+            policy.getModelsBuilder(policy.getModelsCount() - 1).clearApproved();
+            publishPolicy();
+        });
+    }
+
     private void publishPolicy() {
         core.applyPolicyExcerpt(
                 new PolicySnapshot(policy.setRevision(++sequence).build())
