@@ -3,7 +3,6 @@ package com.dinvale.modelpool.worker;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.dinvale.modelpool.core.slots.CpuMeter;
-import com.dinvale.modelpool.transport.SchedulerStatistics;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.FileInputStream;
@@ -123,8 +122,15 @@ final class KernelCpuMeter implements CpuMeter {
         return new Counters(clock.getAsLong(), cpus, totalTicks, idleTicks, throttledCount, readLoopBusyNanos());
     }
 
+    /** Returns 0 on a kernel without scheduler statistics. */
     @Override
     public long readLoopBusyNanos() {
-        return SchedulerStatistics.readBusyNanos(schedstatFile);
+        try (InputStream input = new FileInputStream(schedstatFile)) {
+            // The thread's time on a CPU, and its time in a run queue.
+            String[] fields = new String(input.readNBytes(64), US_ASCII).split(" ", 3);
+            return Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
+        } catch (IOException e) {
+            return 0;
+        }
     }
 }

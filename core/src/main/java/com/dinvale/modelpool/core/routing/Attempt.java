@@ -23,7 +23,6 @@ import com.dinvale.modelpool.core.routing.selection.Target;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 import com.dinvale.modelpool.core.tenant.RequestRank;
 import java.util.function.Consumer;
-import com.dinvale.modelpool.core.slots.CpuPressure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +73,6 @@ final class Attempt<P> {
     private long stopNanos;
 
     /** The size of the result that the worker holds until it gets a credit, and since when; 0 for none. */
-    private int inputBytes;
     private int heldResultBytes;
 
     private long heldSinceNanos;
@@ -122,7 +120,6 @@ final class Attempt<P> {
     }
 
     void sendInputs(P inputs, int inputBytes, long deadlineNanos) {
-        this.inputBytes = inputBytes;
         // An attempt that starts later than this would almost certainly finish after the deadline.
         long lastStartNanos = deadlineNanos
                 - (long) (THRESHOLDS.maxWaitShare()
@@ -499,10 +496,6 @@ final class Attempt<P> {
         long transitNanos = Math.max(
                 0, nowNanos - sentNanos - creditWaitNanos - completed.getQueueNanos() - completed.getServiceNanos());
         permit.recordResponse(nowNanos - sentNanos - creditWaitNanos);
-        if (model.isCritical()) {
-            long slackNanos = CpuPressure.computeSlackNanos(model.getPolicy().getDeadlineNanos(), costNanos);
-            replica.machine.recordCriticalTransit(transitNanos, inputBytes, slackNanos, nowNanos);
-        }
         endAttempt(new SlotReport(false, completed.getBacklog(), completed.getFreeInNanos()), nowNanos);
         if (completed.getStatus() == Completed.Status.OK) {
             long serviceNanos = completed.getServiceNanos();

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -60,11 +59,6 @@ public final class Router<P> {
                 new TenantShares(scheduler, host::sendTenantReports),
                 this::startCall);
         routes = new RouteTable<>(shared, name -> workers.forEach(worker -> worker.onRouteChanged(name)));
-    }
-
-    /** {@code meter} returns the total time for which the router's thread has run or has waited for a CPU. */
-    public void setLoopMeter(LongSupplier meter) {
-        context.ownPressure.setLoopMeter(meter);
     }
 
     /** Starts admission, which may invoke callbacks of {@code caller}. Returns null if it has failed already. */

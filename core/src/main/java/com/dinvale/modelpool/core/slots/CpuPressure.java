@@ -20,9 +20,6 @@ public final class CpuPressure {
     /** How long a sample holds, unless its request took longer; and the time between updates of the baselines. */
     static final long INTERVAL_NANOS = 250_000_000;
 
-    /** A model that needs nearly its whole deadline must not shed all other work for the shortest wait. */
-    private static final int MIN_SLACK_DIVISOR = 4;
-
     /** With less idle time than this, the CPUs are saturated. */
     private static final double MIN_IDLE_SHARE = 0.05;
 
@@ -50,10 +47,6 @@ public final class CpuPressure {
     /** Returns 0 for the highest priority. */
     public static int getPriorityIndex(Priority priority) {
         return SlotOrder.getPriorityRank(priority);
-    }
-
-    public static long computeSlackNanos(long deadlineNanos, long costNanos) {
-        return Math.max(1, Math.max(deadlineNanos - costNanos, deadlineNanos / MIN_SLACK_DIVISOR));
     }
 
     public void setMeter(CpuMeter next) {

@@ -8,6 +8,9 @@ final class PriorityPressure {
     /** Below this, a wait is the noise of an idle host. */
     private static final double NEGLIGIBLE = NOTICEABLE / 16;
 
+    /** A model that needs nearly its whole deadline must not shed all other work for the shortest wait. */
+    private static final int MIN_SLACK_DIVISOR = 4;
+
     private static final int HARMLESS_SLACK_DIVISOR = 8;
 
     /** The baseline exceeds the mean pressure by this factor, so that the limits rise while CPUs are idle. */
@@ -34,7 +37,7 @@ final class PriorityPressure {
             long deadlineNanos, ExecutionTime time, long queueNanos, boolean outranksOthers, long nowNanos) {
         long costNanos = Math.max(1, time.cpuNanos() + time.blockedNanos());
         long runNanos = costNanos + time.cpuWaitNanos();
-        slackNanos = CpuPressure.computeSlackNanos(deadlineNanos, costNanos);
+        slackNanos = Math.max(1, Math.max(deadlineNanos - costNanos, deadlineNanos / MIN_SLACK_DIVISOR));
         // Sharing a CPU slows all computation evenly, whereas a typical wait for a wake-up stands for far longer ones.
         long harmlessNanos = Math.min(time.cpuNanos() / 2, slackNanos / HARMLESS_SLACK_DIVISOR);
         // The requests that were ahead of it in the queue have waited as much.

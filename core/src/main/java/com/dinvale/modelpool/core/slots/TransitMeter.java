@@ -1,7 +1,7 @@
 package com.dinvale.modelpool.core.slots;
 
 /** Measures how much longer than the fastest one each dispatch on a link has taken to be read. */
-public final class TransitMeter {
+final class TransitMeter {
     /** The fastest transit may rise by the elapsed time over this, which covers the drift of the clocks. */
     private static final int DRIFT_DIVISOR = 1000;
 
@@ -15,7 +15,7 @@ public final class TransitMeter {
     private boolean hasSample;
 
     /** {@code sentNanos} is on the gateway's clock, and {@code nowNanos} on the worker's. */
-    public long measureDelayNanos(long sentNanos, int payloadBytes, long nowNanos) {
+    long measureDelayNanos(long sentNanos, int payloadBytes, long nowNanos) {
         long transitNanos = nowNanos - sentNanos;
         long driftedNanos = minTransitNanos + (nowNanos - updateNanos) / DRIFT_DIVISOR;
         minTransitNanos = hasSample && transitNanos - driftedNanos > 0 ? driftedNanos : transitNanos;

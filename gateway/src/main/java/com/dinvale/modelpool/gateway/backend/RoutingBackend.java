@@ -12,7 +12,6 @@ import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.transport.NodeLoop;
-import com.dinvale.modelpool.transport.SchedulerStatistics;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -34,7 +33,6 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
     public RoutingBackend(Transport transport, Router<ByteBuf> router, Consumer<DemandReport> leader) {
         this.router = router;
         loop = transport.getLoop();
-        router.setLoopMeter(() -> SchedulerStatistics.readBusyNanos(SchedulerStatistics.CURRENT_THREAD));
         links = new WorkerLinks(transport, router);
         reachabilityTimer = transport.getLoop().scheduleRepeating(REACHABILITY_PERIOD_NANOS, () -> {
             List<String> workerIds = links.listUnreachableWorkers();

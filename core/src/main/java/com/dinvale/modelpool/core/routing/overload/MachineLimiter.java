@@ -8,7 +8,6 @@ import com.dinvale.modelpool.core.routing.state.DurationEstimator;
 import com.dinvale.modelpool.core.routing.state.RecentMedian;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import com.dinvale.modelpool.core.slots.CpuPressure;
-import com.dinvale.modelpool.core.slots.TransitMeter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,6 @@ public final class MachineLimiter {
     private final ConcurrencyLimit[] limits = new ConcurrencyLimit[TARGETS.length];
     private final MachinePressure pressure;
     private final DurationEstimator responseTime = new DurationEstimator();
-    private final TransitMeter transit = new TransitMeter();
     private final CoalescingTimer turnTimer;
     private @Nullable CpuClaim claimInTurn;
 
@@ -116,12 +114,6 @@ public final class MachineLimiter {
                             (double) MachinePressure.countSamples(elapsedNanos) / RecentMedian.SAMPLE_COUNT),
                     nowNanos);
         }
-    }
-
-    /** {@code transitNanos} is the part of a critical attempt's response time that its worker does not account for. */
-    public void recordCriticalTransit(long transitNanos, int inputBytes, long slackNanos, long nowNanos) {
-        gateway.ownPressure.recordDelay(
-                transit.measureDelayNanos(nowNanos - transitNanos, inputBytes, nowNanos), slackNanos, nowNanos);
     }
 
     private void updateLimits(double periods, long nowNanos) {

@@ -48,9 +48,9 @@ final class MachinePressure {
         gateway.cpuPressure.addSample(priorityIndex, pressure, nowNanos);
     }
 
-    /** Returns the highest median among the priority at {@code priorityIndex} and those above it. The gateway's own pressure sheds only the other priorities for the critical one. */
+    /** Returns the highest median among the priority at {@code priorityIndex} and those above it. */
     double getPressure(int priorityIndex, long nowNanos) {
-        double pressure = priorityIndex == 0 ? 0 : gateway.ownPressure.getPressure(nowNanos);
+        double pressure = 0;
         for (int index = 0; index <= priorityIndex; index++) {
             pressure =
                     Math.max(pressure, nowNanos - sampleNanos[index] < WINDOW_NANOS ? medians[index].getMedian() : 0);

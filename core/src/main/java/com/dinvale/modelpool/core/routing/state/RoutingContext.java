@@ -21,7 +21,6 @@ public final class RoutingContext {
     public final DurationEstimator roundTrip = new DurationEstimator();
 
     public final PoolPressure cpuPressure;
-    public final GatewayPressure ownPressure;
 
     /** For the timeouts of replies, which may be unread in a socket after this gateway has been paused. */
     public final Scheduler timeouts;
@@ -35,7 +34,6 @@ public final class RoutingContext {
         this.scheduler = scheduler;
         this.random = random;
         cpuPressure = new PoolPressure(scheduler.getNanos());
-        ownPressure = new GatewayPressure(scheduler.getNanos());
         this.gatewayId = gatewayId;
         timeouts = new PauseAwareScheduler(scheduler, THRESHOLDS.timerSlackNanos());
     }
