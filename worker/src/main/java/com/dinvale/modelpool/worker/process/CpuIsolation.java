@@ -88,11 +88,6 @@ public final class CpuIsolation {
         return promotesThreads;
     }
 
-    /** With bound slots, a critical request has its CPU to itself. */
-    boolean agesPriorities() {
-        return scale == CpuRank.Scale.GRADED && mode != Mode.NONE;
-    }
-
     boolean bindsSlots() {
         return bindsSlots;
     }

@@ -33,9 +33,6 @@ enum CpuRank {
         GRADED
     }
 
-    /** With two nice levels for each step, {@link #CRITICAL} reaches the highest priority at this one. */
-    static final int MAX_AGING_STEP = 5;
-
     private final int equalNice;
     private final int gradedNice;
     private final long sliceNanos;
@@ -48,11 +45,6 @@ enum CpuRank {
 
     static CpuRank selectServingRank(Priority priority) {
         return priority == Priority.CRITICAL ? CRITICAL : SHARED;
-    }
-
-    /** Needs {@link Scale#GRADED}. */
-    static void applyAgingStep(int threadId, int step) {
-        Linux.setScheduling(threadId, false, CRITICAL.gradedNice - 2 * step, CRITICAL.sliceNanos);
     }
 
     /** Without the privilege for a negative nice value, uses 0. Returns false if the thread keeps a lower priority. */

@@ -52,7 +52,6 @@ final class RequestRunner {
     private final List<RequestThread> threads;
     private final ProcessThrottle throttle;
     private final ProgressClock progressClock;
-    private final PriorityAging aging;
     private final List<Request> requests = new ArrayList<>();
     private final Queue<Probe> probes = new ArrayDeque<>(1);
     private BitSet idleSlots = new BitSet();
@@ -73,7 +72,6 @@ final class RequestRunner {
         this.threads = threads;
         this.throttle = throttle;
         this.progressClock = progressClock;
-        aging = new PriorityAging(context.loop(), CpuRank::applyAgingStep);
     }
 
     boolean isProcessSuspended() {
@@ -103,9 +101,6 @@ final class RequestRunner {
         request.setRunning(slotIndexes);
         request.sendInput();
         request.scheduleSplit();
-        if (model.rank == CpuRank.CRITICAL && context.isolation().agesPriorities()) {
-            aging.startAging(request.thread.threadId, model.deadlineNanos);
-        }
         if (model.isShared()) {
             keepThreadIdle();
         }
@@ -245,8 +240,6 @@ final class RequestRunner {
         request.thread.state = State.IDLE;
         ExecutionTime time = request.divideRunTime(cost);
         lastCpuWaitNanos = time.cpuWaitNanos();
-        aging.recordCpuWait(lastCpuWaitNanos);
-        request.restoreRank();
         request.completion.complete(request.outcomes.takeOutcomes(), time);
         // After the completion, which often passes the slot to a suspended request of this process.
         applyState(request.thread);
@@ -425,7 +418,6 @@ final class RequestRunner {
                 request.calls.close();
             }
         }
-        aging.close();
         requests.clear();
         threads.clear();
     }
@@ -651,15 +643,8 @@ final class RequestRunner {
             applyState(thread);
         }
 
-        void restoreRank() {
-            if (aging.stopAging(thread.threadId)) {
-                context.isolation().setRank(thread.threadId, model.rank);
-            }
-        }
-
         @Override
         public void suspend() {
-            restoreRank();
             recordRunning(false);
             thread.state = State.SUSPENDED;
             applyStates();
@@ -724,7 +709,6 @@ final class RequestRunner {
             thread.state = State.DETACHED;
             startTimeout(ThreadLocalRandom.current()
                     .nextLong(LIMITS.detachedTimeoutNanos(), 2 * LIMITS.detachedTimeoutNanos()));
-            aging.stopAging(thread.threadId);
             context.isolation().setRank(thread.threadId, CpuRank.DETACHED);
             recordRunning(true);
         }

@@ -14,7 +14,6 @@ final class ServedModel {
     final long memoryLimitBytes;
     final BatchRule batchRule = new BatchRule();
     private final boolean acceptsAnyRowCount;
-    CpuRank rank = CpuRank.SHARED;
     long deadlineNanos;
     long longestResultNanos;
 
@@ -33,7 +32,6 @@ final class ServedModel {
         // A model with a fixed first dimension takes no joined request, whatever the policy declares.
         batchRule.setMaxRowCount(
                 acceptsAnyRowCount ? ExecutionShape.fromPolicy(model).maxBatchSize() : 1);
-        rank = isShared() ? CpuRank.SHARED : CpuRank.selectServingRank(model.getPriority());
         deadlineNanos = model.getDeadlineNanos();
     }
 
