@@ -53,6 +53,7 @@ So on two or three CPUs, 99.9% needs nearly the order of arrival across all work
 
 ## Decision
 
-Nothing is enabled. None of these reaches the goal, and the cheap one has no proven gain. The case needs several workers, or many more slots than CPUs, on very few CPUs.
+Nothing is enabled. None of these reaches the goal, and the cheap one has no proven gain. Aging by time is in the commit "Raise a critical request's CPU priority with its age in a shortage".
+The case needs several workers, or many more slots than CPUs, on very few CPUs.
 
 Not examined: the shortage with `wait`, in which the event loops themselves lack CPU time, and loads that starve.
