@@ -54,10 +54,10 @@ class RoutingFaultsTest {
     /** Each test has a model of its own, so that it starts with fresh processes and counters. */
     private void deployModel(String name, double computeMillis, String deadline) {
         model = name;
-        digest = cluster.pushModel(name, computeMillis, 0);
+        digest = cluster.pushMappedModel(name, computeMillis, 0);
         cluster.applyPool("""
             models:
-              - {name: %s, priority: critical, approved_digests: [%s], memory: 1MiB, deadline: %s, fallback: manual-review,
+              - {name: %s, priority: critical, approved_digests: [%s], memory: 4MiB, deadline: %s, fallback: manual-review,
                  quota: {rate: 1000}, reserve: {slots: 2, replicas: 2}, standby_replicas: 0}
             """.formatted(name, digest, deadline));
         TestCluster.waitUntil(

@@ -106,6 +106,11 @@ public final class TestCluster implements AutoCloseable {
         return pushModel(new SyntheticArtifact(computeMillis, loadMillis, "wait", key, 64 << 10));
     }
 
+    /** Pushes an artifact of 4 MiB, the least that a process maps, so that {@link #listModelProcesses} finds its replicas. */
+    public String pushMappedModel(String key, double computeMillis, long loadMillis) {
+        return pushModel(new SyntheticArtifact(computeMillis, loadMillis, "wait", key, 4 << 20));
+    }
+
     public String pushModel(SyntheticArtifact artifact) {
         Path file = artifact.writeTo(cluster.getDirectory().resolve(artifact.key() + ".model"));
         String digest = cluster.pushFiles(List.of(file)).getFirst();
@@ -127,7 +132,7 @@ public final class TestCluster implements AutoCloseable {
         return getAdminClient().getJson("/v1/status");
     }
 
-    /** Returns the workers' processes that have loaded a synthetic model, and so map its artifact. Spare ones do not. */
+    /** Returns the workers' processes that have loaded a model of {@link #pushMappedModel}. Spare ones do not. */
     public List<ProcessHandle> listModelProcesses() {
         return getNodes(NodeRole.WORKER).stream()
                 .flatMap(node -> ProcessHandle.of(node.pid()).stream())

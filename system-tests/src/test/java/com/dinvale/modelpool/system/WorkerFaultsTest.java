@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WorkerFaultsTest {
     private static final String POOL = """
             models:
-              - {name: pinned, approved_digests: [%s], memory: 1MiB, deadline: 60s, quota: {rate: 1000},
+              - {name: pinned, approved_digests: [%s], memory: 4MiB, deadline: 60s, quota: {rate: 1000},
                  reserve: {slots: 0.5, replicas: 1}, standby_replicas: 0, max_replicas: 1}
             """;
 
@@ -38,7 +38,7 @@ class WorkerFaultsTest {
     @BeforeAll
     static void startCluster() {
         cluster = new TestCluster(directory, ClusterSpec.createSmall(2, 1, 1));
-        digest = cluster.pushModel("pinned", 20, 300);
+        digest = cluster.pushMappedModel("pinned", 20, 300);
     }
 
     @AfterAll
