@@ -83,6 +83,14 @@ a gateway (none in its repetition), and the slow link to a zone. That is 2% of o
 runs are too short to show 99% for each model. In the first 10 s, faults on a zone cost up to 45 requests. The first fault of each pool cost 26 to 248,
 but began 6 s after the load, on nodes that had not warmed up.
 
+Those two faults were repeated at f7cea8d0 for 160 s each, so that each small model had about 600 requests from the tenth second on.
+
+| Fault | Missed in the first 10 s | Missed in the next 150 s |
+|---|---|---|
+| Large packets lost at a gateway | 0 | 0 of 22,701 |
+| 200 kbit/s to a zone | 14 | 1 in the first 100 s. Then a benchmark of a higher priority took the same CPUs, and about 670 missed |
+| The same again, without that benchmark | 8 | 0 of 22,701 |
+
 ## A new leader
 
 It saw the impaired workers as empty and healthy, and moved pinned replicas back to even out the zones. The leader's list of probes now marks

@@ -9,4 +9,4 @@ A model-run review read the diffs of the fault tests and checkers; it ran nothin
 | `change_pool` in `benchmarks/promises/cluster.py` | A wrong, transient 409 while half of the workers have a fault | It repeats only after an error that names the model's reserve |
 | `BatchSchedulingTest.batchGrowsOnlyWhileItFitsEveryDeadline` | A batch that ignores the time that a request has been queued | `batchFitsWhatIsLeftOfADeadlineAfterALongWait`, which fails if the limit ignores the wait |
 | The competing processes of a scenario, since 20d90cf0 | Failures under heavy contention on every CPU of a large host. Earlier results are not comparable | `competition_on_every_cpu` is the earlier set-up, and `cpu-quarter-every-cpu` has a deadline that fits it |
-| The process counts of `RoutingFaultsTest` and `WorkerFaultsTest` | A leaked child that maps no artifact, and surplus spare processes | A worker may have one child that maps no artifact. One leaked child still passes while the worker has no spare; waiting for the spare would depend on idle CPU time |
+| The process counts of `RoutingFaultsTest` and `WorkerFaultsTest` | A leaked child that maps no artifact, and surplus spare processes | A worker may have one child that maps no artifact; the tests' artifacts are large enough to be mapped. One leaked child still passes while the worker has no spare; waiting for the spare would depend on idle CPU time |

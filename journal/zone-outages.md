@@ -27,7 +27,7 @@ faults of single nodes follow it.
 
 ## Runs
 
-Both ran on two to four CPUs that other work shared, at load averages of up to 92. No unbroken hour has been run.
+Both ran on two to four CPUs that other work shared, at load averages of up to 92.
 
 | | 9a557c62, seed 1 | A development build, seed 2 |
 |---|---|---|
@@ -50,6 +50,15 @@ The time from a fault, or from the last start, to the next acknowledged change, 
 | The pool loses power, and one zone stays off | 14.7 s, 22.3 s | 14.1 s, 21.5 s |
 
 The last two include the start of JVMs on the busy CPUs, and the 3 s for which members wait for an absent one.
+
+### An unbroken hour
+
+At ffa3b817, with seed 5, on two CPUs that builds and tests also used, at load averages of up to 265. Its 113 episodes had 550 power cuts of a node, 34 of the whole pool, 35 old and 28 empty disks
+of controllers and gateways, and 44 replaced gateways. Of 730,189 requests, 4,535 changes and 453 revocations, no change was lost, no read was stale, nothing revoked was served, and no quota was exceeded.
+The next acknowledged change came after at most 6.9 s when a zone was cut off or lost power, and at most 18.5 s after a power cut of the pool without one zone.
+
+**The run failed P6** in 5 of 2,888 samples, which span 3 s of its second episode. A build was running on the same CPUs: the workers took 35 to 75 s to start after a power cut, and each non-critical model
+process 4 to 8 s. One standard model still had neither of its two reserved replicas 10 s after the fifth worker was ready. A bulk model without a reserve had loaded by then; why it came first was not traced.
 
 ## What went wrong
 
