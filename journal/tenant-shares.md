@@ -58,6 +58,8 @@ because 45% of Zipf traffic comes from tenants that send less than one request a
 - On 24 real gateways, a lasting flood kept a queue as long as its deadline, and 1,200 of its requests a second missed it. Requests that
   overtook the queue saw short waits, and each of them ended the detector's interval, so the overload was never recognized. They
   now do not count. In virtual time, the flood's p99 fell from 1,930 to 860 ms, and its missed deadlines from 504 to 0.
+- At a rate of 25 and a burst of 10, a loaded machine refused 2% of a small tenant's requests, and virtual time none. I guessed that a lender
+  forgets the aggregator's fill between the flood's requests. Remembering it for `burst / rate` gained nothing, and cost up to 5% of the goodput.
 - The top tenant of plain Zipf traffic is not demoted while all are served, because that would lengthen the tail of a critical model.
 
 ## Costs

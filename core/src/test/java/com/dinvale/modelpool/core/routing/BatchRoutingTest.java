@@ -120,6 +120,12 @@ class BatchRoutingTest {
     @ValueSource(booleans = {false, true})
     void requestsOfDifferentKeysOrTenantsNeverShareABatch(boolean sameKey) {
         addModel(Priority.BULK, 16, 1, 1, 1);
+        // Until its first admission, a tenant that a header names is ranked together with the other unknown ones.
+        for (int index = 0; sameKey && index < 3; index++) {
+            pool.nextCaller = new Caller("backend", "acme", "key-" + index, false);
+            pool.sendRequest(0, "model");
+            pool.clock.advanceBy(5 * SECOND);
+        }
         List<Request> requests = new ArrayList<>();
         for (int index = 0; index < 13; index++) {
             String name = "key-" + index % 3;
@@ -136,8 +142,7 @@ class BatchRoutingTest {
                                         request -> sameKey ? request.caller.tenant() : request.caller.keyName(),
                                         toList())))
                         .values())
-                .containsExactlyInAnyOrder(
-                        List.of("key-0"), nCopies(4, "key-1"), nCopies(4, "key-2"), nCopies(4, "key-0"));
+                .containsExactly(List.of("key-0"), nCopies(4, "key-1"), nCopies(4, "key-2"), nCopies(4, "key-0"));
     }
 
     @Test
