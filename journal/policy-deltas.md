@@ -42,9 +42,9 @@ scanning dirty cards. The age table showed why: the routes and tenants that each
 | One gateway with 3,000 models, the last 20 collections of one run each, on a machine short of CPUs | Survivors | CPU time of a pause | Growth of the old generation |
 |---|---|---|---|
 | The default, up to 15 copies | 3.8 MB | 15 ms | 0.07 MB/s |
-| **`MaxTenuringThreshold=1`** | 1.3 MB | 8 ms | 0.14 MB/s |
+| `MaxTenuringThreshold=1` | 1.3 MB | 8 ms | 0.14 MB/s |
 
-The price is that a full collection comes about twice as often.
+The option would bring a full collection about twice as often, whose pause was not measured. `gateway.options` does not set it.
 
 ## A gateway's disk
 
@@ -146,4 +146,5 @@ while the JVMs are cold. It was also missed by `ledger-scale` on 142 hosts, with
 - A restarted gateway gets the whole policy from the leader, although its disk has nearly all of it.
 - With up to 1,000 client keys and 20,000 models, each log entry and each update between gateways carries all keys.
 - A page of a listing visits every name, off the event loop.
+- With 200,000 models and a busy machine, `apply` took 53 s, `get` 112 s, and `diff` of that output 167 s. The stack of `get` showed the client's YAML library.
 - A restarted controller reads its snapshot and log several times: 15.6 s with 199,000 models.
