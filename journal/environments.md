@@ -30,5 +30,5 @@ The environment had PyTorch, scikit-learn, XGBoost, LightGBM, MLflow and ONNX Ru
 
 Further models first took 3.0 to 3.1 s after their process had started, against 2.1 to 2.3 s with the host's interpreter. The files' times
 were preserved, so bytecode was not suspected, but `python -v` showed 204 stale modules. Python's `tarfile` rounds a time in the header and keeps the
-exact one in an extension, and bytecode names the truncated one. The reader now uses the extension. A writable cache of bytecode would
+exact one in an extension, and bytecode names the truncated one. With the extension, three alternating loads took 2.15 to 2.21 s, against 2.05 to 2.36. A writable cache of bytecode would
 have hidden this, and let one model change another's code.

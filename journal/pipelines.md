@@ -31,6 +31,20 @@ suspended batches could take all of its threads, and a stopped thread of ONNX Ru
 attempt uses only shared slots, a replica has the lower rank while all of its competing work is lowered, and a lowered batch of a replica with
 exclusive slots is refused when it is preempted. The first rule for that rank [hung a worker](bugs/lowered-rank-preemption-loop.md).
 
+## A critical pipeline in a surge
+
+Five workers on three CPUs of a busy machine served a critical pipeline at 50 requests/s, with a deadline of 180 ms. It called a critical model of 25 ms twice at once,
+and then once more. A bulk model jumped from 25 to 300 requests/s, beyond its capacity. Every result was checked.
+
+| Phase | Results | p50; p99; longest, in ms |
+|---|---|---|
+| The first 20 s of all processes | 935 of 985 | 60; missed |
+| Quiet | 737 of 737 | 55; 59; 68 |
+| Surge | 764 of 764 | 55; 68; 73 |
+| Surge, with one worker paused | 1,025 of 1,025 | 55; 60; 68 |
+
+The misses at the start were not investigated. The JVMs were new, and each further interpreter is forked by the first request that needs it.
+
 ## The receipt
 
 PP-OCRv4 as published takes and returns floats: 7.4 MB for the page, and about 25 MB in all for one receipt of 20 texts, which pass

@@ -39,4 +39,18 @@ requests in flight. Three runs each, not alternated.
 | One request at a time | 34 to 39 | 202 to 209 | 158 to 171 | 3,600 to 4,300 |
 | Sequences | 17 to 20 | 179 to 196 | 161 to 175 | 5,800 to 6,900 |
 
-The first row's gateway was still compiling, so only its first two columns are comparable. [benchmarks/README.md](../benchmarks/README.md#real-models) has the totals.
+The first row's gateway was still compiling, so only its first two columns are comparable.
+
+## Totals
+
+The pool and Ray Serve 2.54 (`serve.batch`, direct ingress) had the same two CPUs, at different times, and a C++ load generator that is not part of this
+repository had a third. The machine was busy: the model alone took 130 to 175 µs. No answer was wrong.
+
+| | Requests/s | CPU µs: gateway + worker + supervisor + interpreters | Over in-process (goal 1.6) | Over Ray Serve (goal 2) |
+|---|---|---|---|---|
+| Ray Serve, three runs | 3,900 to 4,300 | 464 to 508 in all | 3.2 | |
+| `max_batch_size: 64`, three runs | 8,300 to 9,500 | 21 + 12 + 8 + 162 | 1.23 (1.15 to 1.23) | 2.1 |
+| No batching, six runs | 5,400 to 6,900 | 50 + 23 + 19 + 183 | 1.79 (1.42 to 2.00) | 1.5 |
+
+Without batching the goals are missed. The adapter and the supervisor add about 40 µs, and the gateway and the worker 55 to 75. The gateway's part fell
+to 32 to 35 µs in the last run of each series, probably as its own warm-up ended; that was not isolated.
