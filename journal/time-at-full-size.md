@@ -69,12 +69,48 @@ The causes were that a gateway copied and stored the whole policy for each chang
 ([the bug](bugs/fence-entered-from-two-threads.md)), that each fetch opened four TLS connections ([store-connections.md](store-connections.md)), and that stalling gateways lent away
 their quota ([quota-owner.md](quota-owner.md)). They were not run separately at this size.
 
-## What stands in the way
+## With 36 gateways
+
+A third run, at ea321711, had 36 gateways and fixes for the new leader, the tenants' queues and the size of policy updates. It was worse, but so were its hosts: the hypervisors withheld
+126 cores instead of 61. So it shows neither what those fixes gain nor what more gateways do.
+
+| | 24 gateways, 5f72d1fa | 36 gateways, ea321711 |
+|---|---|---|
+| Receipts in time in the first 75 s; in all | 99.76%; 91.9% | 96.2%; 88.0% |
+| Fast models; shared models; customers' models in time | 70.5%; 98.96%; 99.57% | 60.5%; 97.1%; 85.5% |
+| Invoices at 90% of their bound after; per second with a tenth of the workers down; without a zone | 6.4 s; 5,984; 3,551 | 10.4 s; 5,947; 3,525 |
+| A change's median time | 0.39 s | 5.5 s |
+| The gateways' CPU time per request | 339 µs | 507 µs |
+| The leader's bytes sent per second | 42 MB | 9 MB |
+
+The customers' losses and the slow changes are not explained by stolen time, because the controllers' hosts had 2 to 3%. The leader used 2.5 cores, and from second 75 on it answered
+almost no status request within 3 s. It was not profiled, and a regression between the two commits is not excluded.
+
+## A quarter on one machine
+
+`bench ledger-scale --scale 0.25 --compute wait --size-scale 1/256 --seed 31` ran at a1c8e4b5 on 32 otherwise idle virtual CPUs of a Xeon, with 45 workers and three gateways. It met one goal of 19, and violated
+P2, P3, P6 and P8. Before the surge it served nearly everything with 20 cores, at a receipt p99 of 45 to 60 ms.
+
+| Requests | In time | Typical: client and proxy + gateway and links + queue + model, ms | Slowest 1% |
+|---|---|---|---|
+| Receipts | 98.5% | 2 + 8 + 0 + 32 | 25 + 78 + 18 + 44 |
+| Invoices | 57.5% | 14 + 34 + 137 + 102 | 98 + 616 + 934 + 108 |
+| Fast models | 87.8% | 2 + 5 + 0 + 2 | 12 + 30 + 4 + 6 |
+| Shared models | 91.2% | 9 + 11 + 4 + 8 | 47 + 160 + 230 + 12 |
+| Customers' models | 98.1% | 10 + 12 + 3 + 8 | 164 + 161 + 1,540 + 13 |
+
+The mean cores were 7.8 for workers, 5.7 for model processes, 4.7 for gateways, 2.4 for proxies, 1.9 for the generator and 1.2 for controllers: about 0.95 ms per offered request.
+The profiles of all these roles are flat. A gateway's young collections took 21 ms, about once a second.
+
+A fifth to a quarter of the CPUs was idle while the pool refused work for lack of CPU time, and while one thread of a gateway waited for a CPU 44% of the time. Whether bursts or the
+kernel's balancing cause that was not examined. It is the first thing to look at, followed by the collector, and by links without Netty's pipeline, which the profile puts at a fifth of a worker's loop.
+
+## What stands in the way at full size
 
 The machines mostly wait, but the requests do not wait for a model or a slot. They wait between the client and the worker.
 
 1. **One thread of each gateway.** At 4,200 requests/s, the routing thread of the sampled gateway used 0.68 cores, or 160 µs per request, beside stolen time. It needs 6 µs when saturated, because
-   requests then share their wake-ups. When a third of the gateways is cut off, the others get 6,250 requests/s each, and 10 to 40% of the receipts are late. More gateways were not tried.
+   requests then share their wake-ups. When a third of the gateways is cut off, the others get 6,250 requests/s each, and 10 to 40% of the receipts are late. 
 2. **Young collections** stopped that gateway for 21 to 27 ms about twice a second. That is half of the fast models' deadline.
 3. **The new leader's first orders** came 7 s after the cut for the receipts, and after 11 s for the invoices. It was elected after 2.8 s, and then waited for the workers of the lost zone.
 
