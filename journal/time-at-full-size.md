@@ -81,7 +81,7 @@ A third run, at ea321711, had 36 gateways and fixes for the new leader, the tena
 | Invoices at 90% of their bound after; per second with a tenth of the workers down; without a zone | 6.4 s; 5,984; 3,551 | 10.4 s; 5,947; 3,525 |
 | A change's median time | 0.39 s | 5.5 s |
 | The gateways' CPU time per request | 339 µs | 507 µs |
-| The leader's bytes sent per second | 42 MB | 9 MB |
+| The controllers' bytes sent per second | 42 MB | 9 MB |
 
 The customers' losses and the slow changes are not explained by stolen time, because the controllers' hosts had 2 to 3%. The leader used 2.5 cores, and from second 75 on it answered
 almost no status request within 3 s. It was not profiled, and a regression between the two commits is not excluded.
