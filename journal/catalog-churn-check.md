@@ -33,6 +33,7 @@ The checks of replies and revocations fail on a history with a changed input, a 
 |---|---|---|---|---|---|---|---|---|
 | 72bf3283 | 55,909 | 27,441 | 1,473 | 3,502 | 3,645 | 1,144 | 40 | 0 |
 | 4d880649 | 51,734 | 23,113 | 1,673 | 3,071 | 3,144 | 1,505 | 37 | 0 |
+| ea321711, with 150 s of faults | 48,560 | 26,677 | 1,911 | 2,994 | 4,455 | 1,602 | 39 | 0 |
 
 `run.py --short` passed on ea321711, with 39,319 requests. The runs did not cover ONNX models, gRPC, TLS, limited tokens or a policy that is large enough for a gateway to store it as a difference.
 
@@ -40,7 +41,7 @@ The checks of replies and revocations fail on a history with a changed input, a 
 
 1. Refusals said that the tenant had reached its fair share where no share was involved, as for a model without an approved digest. c97aaafe fixed that.
 2. A tenant with 5 requests/s beside one with 52, on a quota of 25 with a burst of 10, had 9 of about 460 requests refused while no gateway had failed within 6 s. That is 2%, and P8 allows 0.1%.
-   The gateways lacked CPU time, which P8 excludes, but three gateways also have only three tokens each.
+   The gateways lacked CPU time, which P8 excludes, but three gateways also have only three tokens each. On ea321711, it was 1 of 427.
 3. A restarted gateway that lacked CPU time refused critical requests with `NO_CAPACITY` after 2 to 7 s. It did not set `modelpool-degraded`, so a client would not have tried another gateway for that reply.
 
 ## Changes to existing tests
