@@ -131,3 +131,11 @@ A readiness call loads nothing, because monitors poll it for every model.
 ## Requests that are late in transit
 
 On a pool with overloaded gateways, one model had 68 slots where it kept 18 busy, because fallbacks raise the estimate up to fourfold. A gateway now says when attempts find free slots and spend over 5 ms in transit, and its failures then raise nothing.
+
+## 500 cold loads a second
+
+`bench benchmarks/worker/cold-loads.json --compute wait --size-scale 1` ran once at a1c8e4b5, with 45 workers and three gateways on 32 otherwise idle virtual CPUs. The pool
+kept up with 15 cores at most: every request had its result in time, and a cold model's first one took 80 ms at p99.
+
+The goal of no effect on the receipts is missed. Their p99 rose from 32 to 92 ms. The slowest 1% spent 52 ms in the gateway and its links, and 1 ms in a queue, while no
+gateway thread waited for a CPU. I suspect young collections, which copy the state of each new model, but their log was off. The hypervisor also withheld 2.3 cores on average.
