@@ -141,7 +141,7 @@ public final class LeaderLink implements AutoCloseable {
 
     LeaderLink(Transport transport, List<Address> controllers, Listener listener, long standbyPeriodNanos) {
         this.transport = transport;
-        standbyLinks = new StandbyLinks(transport, standbyPeriodNanos);
+        standbyLinks = new StandbyLinks(transport, standbyPeriodNanos, sessionsByAddress::containsKey);
         configuredControllers = List.copyOf(controllers);
         this.controllers = configuredControllers;
         this.listener = listener;

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +28,15 @@ final class StandbyLinks implements AutoCloseable {
             NodeMessage.newBuilder().setStandby(Standby.getDefaultInstance()).build();
 
     private final Transport transport;
+    private final Predicate<Address> inUse;
     private final Map<Address, Connection> idleByAddress = new HashMap<>();
     private List<Address> followers = List.of();
     private Scheduler.Timer timer;
 
-    StandbyLinks(Transport transport, long periodNanos) {
+    /** {@code inUse} holds for an address whose link a session has taken, and which therefore needs no other. */
+    StandbyLinks(Transport transport, long periodNanos, Predicate<Address> inUse) {
         this.transport = transport;
+        this.inUse = inUse;
         timer = scheduleMaintenance(ThreadLocalRandom.current().nextLong(periodNanos), periodNanos);
     }
 
@@ -70,7 +74,9 @@ final class StandbyLinks implements AutoCloseable {
         return transport.getLoop().schedule(delayNanos, () -> {
             timer = scheduleMaintenance(periodNanos, periodNanos);
             List.copyOf(idleByAddress.values()).forEach(Connection::sendHeartbeat);
-            followers.forEach(address -> idleByAddress.computeIfAbsent(address, this::dialController));
+            followers.stream()
+                    .filter(inUse.negate())
+                    .forEach(address -> idleByAddress.computeIfAbsent(address, this::dialController));
         });
     }
 
