@@ -6,6 +6,10 @@
 and there the generator, the proxies, the gateways and 45 workers share their CPUs. It cannot show which role saturates first
 at full size, what 24 gateways cost one another, or how long the loads of a lost zone take when they cross a network.
 
+Two questions were left after the first three runs. Why did the leader take 5.5 s for a change with 36 gateways and 180 workers, which one machine cannot hold
+under this load? And do the promises hold when a zone is really cut off, or loses its power, instead of being paused? The first needs the full size with a profiler
+in each controller. The second needs only the smallest pool that has three zones of several workers, with a core for each slot.
+
 ## Set-up
 
 `modelpool host ledger-scale --compute wait --size-scale 1/256`, with 180 workers, 24 gateways, 50,512 models, 30,000 tenants, TLS and proxies.
