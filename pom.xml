@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.dinvale.modelpool</groupId>
   <artifactId>modelpool</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A shared model-serving pool with per-model quotas and reserves</description>
   <modules>

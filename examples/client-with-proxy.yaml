@@ -16,7 +16,7 @@ spec:
       # A sidecar: it starts before the application, is restarted if it fails, and stops after the application.
       initContainers:
         - name: proxy
-          image: registry.example.com/modelpool:0.4.0
+          image: registry.example.com/modelpool:0.5.0
           restartPolicy: Always
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           args:

@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.dinvale.modelpool</groupId>
     <artifactId>modelpool</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>modelpool-testing</artifactId>
   <description>JUnit extensions for the other modules' tests</description>

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.dinvale.modelpool</groupId>
   <artifactId>modelpool-gateway-benchmark</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>Resolves grpc-java for StandaloneFrontend.java; not part of the product's build</description>
   <dependencies>
