@@ -1,6 +1,6 @@
 """Times `modelpool deploy` until the model serves, for a tiny and a large ONNX model in each form.
 
-Usage: python benchmarks/deploy/run.py [SIZE_MIB]. Needs numpy and onnx. Each trial has new weights, and its answer is checked.
+Usage: python benchmarks/deploy/run.py [SIZE_MIB]. Needs numpy and onnx. Each run has new weights, and its answer is checked.
 """
 
 import hashlib
@@ -20,7 +20,7 @@ import onnx
 from onnx import TensorProto, helper, numpy_helper
 
 MODELPOOL = Path(__file__).resolve().parents[2] / "bin/modelpool"
-TRIAL_COUNT = 3
+RUN_COUNT = 3
 
 
 def write_model(directory: Path, width: int, form: str, seed: int) -> tuple[Path, float]:
@@ -71,7 +71,7 @@ def run_benchmark(pool: Path, size_mib: int) -> None:
         cases = [(4, "file"), *((large_width, form) for form in ("file", "directory", "tar.gz"))]
         for index, (width, form) in enumerate(cases):
             seconds = []
-            for seed in range(index * TRIAL_COUNT, (index + 1) * TRIAL_COUNT):
+            for seed in range(index * RUN_COUNT, (index + 1) * RUN_COUNT):
                 with tempfile.TemporaryDirectory() as directory:
                     path, expected = write_model(Path(directory), width, form, seed)
                     seconds.append(run_command("deploy", f"model-{seed}", path))

@@ -49,7 +49,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Sends encoded requests on one thread: {@code json} and {@code binary} on a connection per lane, and {@code grpc} on a few. */
+/** Sends encoded requests on one thread: {@code json} and {@code binary} on a connection per caller, and {@code grpc} on a few. */
 final class HttpSender implements LoadGenerator.Sender {
     private static final int MAX_BODY_BYTES = 64 << 20;
     private static final int GRPC_PREFIX_BYTES = 5;
@@ -89,11 +89,11 @@ final class HttpSender implements LoadGenerator.Sender {
                                 ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
                                 grpc ? "h2" : "http/1.1"))
                         .build();
-        for (int lane = 0; lane < target.path("lanes").asInt(); lane++) {
+        for (int callerIndex = 0; callerIndex < target.path("callers").asInt(); callerIndex++) {
             connections.add(
                     !grpc
                             ? new RestConnection(tls)
-                            : lane % STREAMS_PER_CONNECTION == 0 ? new GrpcConnection(tls) : connections.getLast());
+                            : callerIndex % STREAMS_PER_CONNECTION == 0 ? new GrpcConnection(tls) : connections.getLast());
         }
     }
 
@@ -160,9 +160,9 @@ final class HttpSender implements LoadGenerator.Sender {
     }
 
     @Override
-    public void sendRequest(int lane, int sampleIndex, Consumer<LoadGenerator.Outcome> onReply) {
+    public void sendRequest(int callerIndex, int sampleIndex, Consumer<LoadGenerator.Outcome> onReply) {
         Runnable send = () -> connections
-                .get(lane)
+                .get(callerIndex)
                 .sendRequest(requests.get(sampleIndex).retainedDuplicate(), new Pending(samples.get(sampleIndex), onReply));
         if (loop.next().inEventLoop()) {
             send.run();

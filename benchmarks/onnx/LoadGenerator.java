@@ -38,25 +38,25 @@ public final class LoadGenerator {
         REFUSED
     }
 
-    /** One way to reach a model. A lane has one request at a time. */
+    /** One way to reach a model. A caller has one request at a time. */
     interface Sender extends AutoCloseable {
-        void sendRequest(int lane, int sampleIndex, Consumer<Outcome> onReply);
+        void sendRequest(int callerIndex, int sampleIndex, Consumer<Outcome> onReply);
     }
 
     private final Sender sender;
     private final int sampleCount;
     private final long endNanos;
-    private final CountDownLatch activeLanes;
+    private final CountDownLatch activeCallers;
     private final Histogram latencyMicros = new ConcurrentHistogram(60_000_000, 3);
     private final AtomicInteger sentCount = new AtomicInteger();
     private final AtomicInteger wrongCount = new AtomicInteger();
     private final AtomicInteger refusedCount = new AtomicInteger();
 
-    private LoadGenerator(Sender sender, int sampleCount, int laneCount, double seconds) {
+    private LoadGenerator(Sender sender, int sampleCount, int callerCount, double seconds) {
         this.sender = sender;
         this.sampleCount = sampleCount;
         endNanos = System.nanoTime() + (long) (seconds * 1e9);
-        activeLanes = new CountDownLatch(laneCount);
+        activeCallers = new CountDownLatch(callerCount);
     }
 
     public static void main(String[] arguments) throws Exception {
@@ -74,9 +74,9 @@ public final class LoadGenerator {
                 samples = Sample.readSamples(Path.of(target.path("samples").asString()));
                 sender = createSender(target, samples);
             }
-            int laneCount = run.path("concurrency").asInt();
-            System.out.println(new LoadGenerator(sender, samples.size(), laneCount, run.path("seconds").asDouble())
-                    .runLoad(laneCount, (long) (run.path("pause_seconds").asDouble() * 1e9)));
+            int callerCount = run.path("concurrency").asInt();
+            System.out.println(new LoadGenerator(sender, samples.size(), callerCount, run.path("seconds").asDouble())
+                    .runLoad(callerCount, (long) (run.path("pause_seconds").asDouble() * 1e9)));
         }
         System.exit(0);
     }
@@ -89,10 +89,10 @@ public final class LoadGenerator {
         };
     }
 
-    /** With one lane, this thread sends, and pauses for {@code pauseNanos} after each reply. */
-    private JsonNode runLoad(int laneCount, long pauseNanos) throws InterruptedException {
+    /** With one caller, this thread sends, and pauses for {@code pauseNanos} after each reply. */
+    private JsonNode runLoad(int callerCount, long pauseNanos) throws InterruptedException {
         long startNanos = System.nanoTime();
-        if (laneCount == 1) {
+        if (callerCount == 1) {
             while (System.nanoTime() < endNanos) {
                 CountDownLatch replied = new CountDownLatch(1);
                 sendRequest(0, replied::countDown);
@@ -100,10 +100,10 @@ public final class LoadGenerator {
                 LockSupport.parkNanos(pauseNanos);
             }
         } else {
-            for (int lane = 0; lane < laneCount; lane++) {
-                continueLane(lane);
+            for (int callerIndex = 0; callerIndex < callerCount; callerIndex++) {
+                continueCaller(callerIndex);
             }
-            awaitReplies(activeLanes);
+            awaitReplies(activeCallers);
         }
         return JsonMapper.shared()
                 .createObjectNode()
@@ -122,17 +122,17 @@ public final class LoadGenerator {
         }
     }
 
-    private void continueLane(int lane) {
+    private void continueCaller(int callerIndex) {
         if (System.nanoTime() < endNanos) {
-            sendRequest(lane, () -> continueLane(lane));
+            sendRequest(callerIndex, () -> continueCaller(callerIndex));
         } else {
-            activeLanes.countDown();
+            activeCallers.countDown();
         }
     }
 
-    private void sendRequest(int lane, Runnable next) {
+    private void sendRequest(int callerIndex, Runnable next) {
         long sendNanos = System.nanoTime();
-        sender.sendRequest(lane, sentCount.getAndIncrement() % sampleCount, outcome -> {
+        sender.sendRequest(callerIndex, sentCount.getAndIncrement() % sampleCount, outcome -> {
             switch (outcome) {
                 case CORRECT -> latencyMicros.recordValue((System.nanoTime() - sendNanos) / 1000);
                 case WRONG -> wrongCount.incrementAndGet();
@@ -170,7 +170,7 @@ public final class LoadGenerator {
         }
 
         @Override
-        public void sendRequest(int lane, int sampleIndex, Consumer<Outcome> onReply) {
+        public void sendRequest(int callerIndex, int sampleIndex, Consumer<Outcome> onReply) {
             client.inferAsync(requests.get(sampleIndex))
                     .whenComplete((reply, _) -> onReply.accept(switch (reply) {
                         case InferenceReply.Result result ->
@@ -214,7 +214,7 @@ public final class LoadGenerator {
         }
 
         @Override
-        public void sendRequest(int lane, int sampleIndex, Consumer<Outcome> onReply) {
+        public void sendRequest(int callerIndex, int sampleIndex, Consumer<Outcome> onReply) {
             Sample sample = samples.get(sampleIndex);
             try (OrtSession.Result result =
                     session.run(inputs.get(sampleIndex), Set.of(sample.outputName()))) {

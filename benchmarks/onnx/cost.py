@@ -138,7 +138,7 @@ class Benchmark:
         protocol = interface.removeprefix("proxy-")
         concurrency, seconds = self.arguments.concurrency or WORKLOADS[name].concurrency, self.arguments.seconds
         port = self.ports[("proxy-" if through_proxy else "") + ("grpc" if protocol in ("grpc", "java") else "http")]
-        target = {"protocol": protocol, "port": port, "model": name, "samples": samples, "lanes": concurrency}
+        target = {"protocol": protocol, "port": port, "model": name, "samples": samples, "callers": concurrency}
         target |= {"key": self.key}
         if self.arguments.tls and not through_proxy:
             target["authority"] = self.cluster.directory / "tls/ca.crt"

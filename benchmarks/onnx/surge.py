@@ -189,7 +189,7 @@ def start_benchmark(stack: contextlib.ExitStack, arguments: argparse.Namespace) 
     endpoint = Endpoint(gateway["grpc"], authority, key_file.read_text().strip())
     # It must not delay the OCR client, whose CPUs it shares.
     generator = Generator(stack, cluster.modelpool.parents[1], client_cpus, niceness=19)
-    perceptron = {"protocol": "grpc", "model": "mlp", "samples": perceptron_samples, "lanes": PERCEPTRON_CONCURRENCY}
+    perceptron = {"protocol": "grpc", "model": "mlp", "samples": perceptron_samples, "callers": PERCEPTRON_CONCURRENCY}
     perceptron |= {"port": int(gateway["grpc"].rpartition(":")[2]), "key": endpoint.key}
     perceptron |= {"authority": cluster.directory / "tls/ca.crt"}
     return Benchmark(cluster, endpoint, clients, rates, process_groups, replica_count, [], generator, perceptron)

@@ -112,7 +112,7 @@ def describe_matrix(column_count: int | None) -> Metadata:
 
 
 def describe_outputs(predict: Callable[[], Mapping[str, Any]]) -> Metadata:
-    """Returns the outputs of a trial with one row, or none if the model rejects that row."""
+    """Returns the outputs of a probe request with one row, or none if the model rejects that row."""
     try:
         outputs = {name: np.asarray(value) for name, value in predict().items()}
     except (ValueError, TypeError, AttributeError):

@@ -5,7 +5,7 @@ package com.dinvale.modelpool.api;
  *
  * @param keyTenant the tenant of the client key itself, whose share of a model all tenants that use the key divide
  * @param tenant {@code keyTenant}, unless the key may name any tenant and the request does
- * @param bulk whether the request gives way to the model's other requests
+ * @param bulk whether the request has a lower priority than the model's other requests
  */
 public record Caller(String keyName, String keyTenant, String tenant, boolean bulk) {
     public static final Caller ANONYMOUS = new Caller("", "", "", false);
@@ -15,7 +15,7 @@ public record Caller(String keyName, String keyTenant, String tenant, boolean bu
 
     private static final int MAX_TENANT_LENGTH = 128;
 
-    /** Returns this caller for a request that gives way to the model's others. */
+    /** Returns this caller for a request with a lower priority than the model's others. */
     public Caller lowerPriority() {
         return new Caller(keyName, keyTenant, tenant, true);
     }

@@ -475,7 +475,7 @@ public final class PolicySnapshot {
 
     /**
      * Returns the snapshot of {@code excerpt}. Returns this snapshot if the excerpt is older, belongs to another cluster,
-     * is a difference from another revision, or is whole and does not name each of {@code requiredModels}, whose approval
+     * is a difference from another revision, or is complete and does not name each of {@code requiredModels}, whose approval
      * would then be unknown. Other models than those stay only until the next revision, which does not update them.
      */
     public PolicySnapshot applyExcerpt(PolicyExcerpt excerpt, Set<String> requiredModels) {

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
  * loop, never during a call, and fail with an {@code OperationFailedException}. Confined to the worker's loop.
  */
 public interface ArtifactLease {
-    /** Completes with the cached file once it is whole. That file may change at any time, so no model may load it. */
+    /** Completes with the cached file once it is complete. That file may change at any time, so no model may load it. */
     CompletableFuture<Path> getFile();
 
     /**

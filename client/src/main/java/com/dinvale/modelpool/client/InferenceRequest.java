@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param timeout the longest time until the call ends, retries included
  * @param parameters for the model's program
  * @param tenant empty for the tenant of the client key; another one needs a key that may name any tenant
- * @param bulk whether the request gives way to the model's other requests
+ * @param bulk whether the request has a lower priority than the model's other requests
  */
 public record InferenceRequest(
         String model,

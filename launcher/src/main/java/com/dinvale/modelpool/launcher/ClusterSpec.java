@@ -55,7 +55,7 @@ public record ClusterSpec(
         }
     }
 
-    /** Creates a loopback cluster whose workers have 2 slots, 1 GiB and room for 3 models. */
+    /** Creates a loopback cluster whose workers have 2 slots, 1 GiB and capacity for 3 models. */
     public static ClusterSpec createSmall(int workers, int gateways, int controllers) {
         return new ClusterSpec(
                 workers,

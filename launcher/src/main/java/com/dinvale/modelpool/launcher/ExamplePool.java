@@ -11,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Dinvale Ledger's 62 models as sample data for a local cluster. Quotas and reserves shrink with the cluster, sizes are
- * 1/256 of the real ones, and small models for which no room is left load on demand.
+ * 1/256 of the real ones, and small models for which no capacity is left load on demand.
  */
 public final class ExamplePool {
     private static final double FULL_SLOT_COUNT = 800;
@@ -31,7 +31,7 @@ public final class ExamplePool {
         this.spec = spec;
         int slotCount = spec.workers() * spec.workerSlots();
         scale = slotCount / FULL_SLOT_COUNT;
-        // Pinned replicas take at most half of the residency, so that models on demand find room.
+        // Pinned replicas take at most half of the residency, so that models on demand find capacity.
         int pinnedBudget = Math.max(1, spec.workers() * spec.workerMaxModels() / 2);
         int receiptReplicas = Math.min(pinnedBudget, Math.ceilDiv(2 * spec.workers(), 5));
         // Replicas without an exclusive slot cover a failure by preempting shared slots.

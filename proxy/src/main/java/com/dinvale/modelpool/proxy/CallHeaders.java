@@ -57,7 +57,7 @@ final class CallHeaders {
         method = AsciiString.of(Objects.requireNonNullElse(source.method(), "GET"));
         path = AsciiString.of(Objects.requireNonNullElse(source.path(), "/"));
         grpc = AsciiString.of(source.get(HttpHeaderNames.CONTENT_TYPE, AsciiString.EMPTY_STRING))
-                .startsWith(OwnReplies.GRPC_CONTENT_TYPE);
+                .startsWith(LocalReplies.GRPC_CONTENT_TYPE);
         grpcInference = grpc && path.equals(GRPC_INFER_PATH);
         announcedBytes = source.getLong(HttpHeaderNames.CONTENT_LENGTH, 0);
         encoding = source.get(grpc ? GRPC_ENCODING : HttpHeaderNames.CONTENT_ENCODING);

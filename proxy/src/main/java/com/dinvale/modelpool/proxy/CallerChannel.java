@@ -25,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A caller's connection. It moves to the thread of its calls' lane, so that a call changes no thread, and so that the thread
+ * A caller's connection. It moves to the thread of its calls' shard, so that a call changes no thread, and so that the thread
  * of critical models reads no other caller's bodies.
  */
 final class CallerChannel implements HttpService {
@@ -38,7 +38,7 @@ final class CallerChannel implements HttpService {
 
     private static final int GUARANTEED_STREAMS = 16;
 
-    /** A connection with calls of both lanes stays with the critical one. */
+    /** A connection with calls of both shards stays with the critical one. */
     private static final long CRITICAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Bounds the heap of an idle connection. */
@@ -108,7 +108,7 @@ final class CallerChannel implements HttpService {
 
     @Override
     public void refuseMalformed(ServerExchange exchange, int status, Failure failure) {
-        GatewayResponse response = OwnReplies.encodeFailure(failure, /* grpc= */ false);
+        GatewayResponse response = LocalReplies.encodeFailure(failure, /* grpc= */ false);
         exchange.writeReply(response.headers().status(Integer.toString(status)), response.body(), null);
     }
 
@@ -151,8 +151,8 @@ final class CallerChannel implements HttpService {
         moveIfNeeded();
     }
 
-    /** Called when the lane of a call that arrived at {@code arrivalNanos} is known. */
-    void followLane(boolean critical, long arrivalNanos) {
+    /** Called when the shard of a call that arrived at {@code arrivalNanos} is known. */
+    void followShard(boolean critical, long arrivalNanos) {
         if (critical) {
             criticalUntilNanos = arrivalNanos + CRITICAL_MEMORY_NANOS;
         }

@@ -41,15 +41,15 @@ final class LocalEndpoints {
         String path = queryIndex < 0 ? uri : uri.substring(0, queryIndex);
         return switch (path) {
             case "/inference.GRPCInferenceService/ServerReady" ->
-                checkReadiness().thenApply(ready -> OwnReplies.encodeGrpcValue(ready ? 1 : 0));
+                checkReadiness().thenApply(ready -> LocalReplies.encodeGrpcValue(ready ? 1 : 0));
             case "/grpc.health.v1.Health/Check" ->
-                checkReadiness().thenApply(ready -> OwnReplies.encodeGrpcValue(ready ? SERVING : NOT_SERVING));
+                checkReadiness().thenApply(ready -> LocalReplies.encodeGrpcValue(ready ? SERVING : NOT_SERVING));
             case "/grpc.health.v1.Health/Watch" ->
                 CompletableFuture.completedFuture(
-                        OwnReplies.encodeGrpcStatus(GRPC_UNIMPLEMENTED, "the proxy serves only Check"));
+                        LocalReplies.encodeGrpcStatus(GRPC_UNIMPLEMENTED, "the proxy serves only Check"));
             case "/v2/health/ready", "/v2/health/preferred", "/health" ->
                 checkReadiness()
-                        .thenApply(ready -> OwnReplies.convertResponse(HttpReply.createJson(
+                        .thenApply(ready -> LocalReplies.convertResponse(HttpReply.createJson(
                                 ready ? 200 : 503,
                                 "{\"live\":true,\"ready\":" + ready + ",\"preferred\":" + ready + "}")));
             // The list of gateways is not passed on, so that a Java client does not bypass the proxy that it was given.
@@ -61,7 +61,7 @@ final class LocalEndpoints {
                                 EmptyHttpHeaders.INSTANCE,
                                 ByteBuffer.allocate(0),
                                 TlsCredentials.findPeerRole(channel)))
-                        .thenApply(OwnReplies::convertResponse);
+                        .thenApply(LocalReplies::convertResponse);
             default -> null;
         };
     }

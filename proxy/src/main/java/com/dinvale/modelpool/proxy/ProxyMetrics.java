@@ -34,7 +34,7 @@ final class ProxyMetrics implements MeterBinder {
         registerCounter(registry, "calls", "Inference calls that were relayed", counters.calls);
         registerCounter(registry, "attempts", "Inference requests sent to gateways", counters.attempts);
         registerCounter(registry, "duplicates", "Attempts that repeat one in progress or lost", counters.duplicates);
-        registerCounter(registry, "own.replies", "Calls that ended without a gateway's reply", counters.ownReplies);
+        registerCounter(registry, "own.replies", "Calls that ended without a gateway's reply", counters.localReplies);
         registerCounter(registry, "request.bytes", "Bytes of the bodies of the attempts", counters.requestBytes);
         registerCounter(
                 registry,
@@ -45,22 +45,22 @@ final class ProxyMetrics implements MeterBinder {
                 .description("Bytes reserved for request and reply bodies")
                 .register(registry);
         for (boolean critical : new boolean[] {true, false}) {
-            String lane = critical ? "critical" : "shared";
+            String shard = critical ? "critical" : "shared";
             Gauge.builder(PREFIX + "gateways.known", router, readCount(critical, GatewayCounts::knownCount))
                     .description("Gateways that are configured or discovered")
-                    .tag("lane", lane)
+                    .tag("lane", shard)
                     .register(registry);
             Gauge.builder(PREFIX + "gateways.ready", router, readCount(critical, GatewayCounts::readyCount))
                     .description("Gateways that are connected and ready")
-                    .tag("lane", lane)
+                    .tag("lane", shard)
                     .register(registry);
             Gauge.builder(PREFIX + "gateways.avoided", router, readCount(critical, GatewayCounts::avoidedCount))
                     .description("Ready gateways that are silent or slow")
-                    .tag("lane", lane)
+                    .tag("lane", shard)
                     .register(registry);
             FunctionCounter.builder(PREFIX + "avoidances", router, readCount(critical, GatewayCounts::avoidanceCount))
                     .description("Times that a gateway was found slower than the others")
-                    .tag("lane", lane)
+                    .tag("lane", shard)
                     .register(registry);
         }
     }

@@ -25,7 +25,7 @@ final class RelayedCall implements ReplyListener {
 
     /** A gateway's limit. */
     private static final int MAX_BODY_BYTES = MAX_REQUEST_BYTES + RequestHead.GRPC_PREFIX_BYTES;
-    /** A gateway's limit of 8 KiB, less room for the headers that the proxy adds or replaces. */
+    /** A gateway's limit of 8 KiB, less space for the headers that the proxy adds or replaces. */
     private static final int MAX_HEADER_BYTES = 7680;
 
     private static final int HEAP_PER_HEADER_BYTE = 4;
@@ -72,7 +72,7 @@ final class RelayedCall implements ReplyListener {
         caller.watchUpload(this);
         if (!headers.restModelName.isEmpty()) {
             head.setModelName(headers.restModelName);
-            selectLane();
+            selectShard();
         }
         if (headers.error != null) {
             refuse(Reason.BAD_REQUEST, headers.error);
@@ -112,9 +112,9 @@ final class RelayedCall implements ReplyListener {
         }
     }
 
-    private void selectLane() {
+    private void selectShard() {
         critical = router.isCritical(head.modelName);
-        caller.followLane(critical, arrivalNanos);
+        caller.followShard(critical, arrivalNanos);
     }
 
     private boolean checkBodySize(long bodyBytes) {
@@ -135,7 +135,7 @@ final class RelayedCall implements ReplyListener {
             // Protobuf libraries write the model's name first, so the buffers of critical models are open to its call.
             head.readGrpc(data.slice(), headers.encoding);
             if (!head.modelName.isEmpty()) {
-                selectLane();
+                selectShard();
             }
             if (!reserveHeap()) {
                 return;
@@ -214,7 +214,7 @@ final class RelayedCall implements ReplyListener {
             refreshProfile();
         }
         GatewayResponse response =
-                OwnReplies.encodeFailure(router.createFailure(reason, head.modelName, detail), headers.grpc);
+                LocalReplies.encodeFailure(router.createFailure(reason, head.modelName, detail), headers.grpc);
         if (!headers.grpc) {
             response.headers().status(Integer.toString(httpStatus));
         }
@@ -234,7 +234,7 @@ final class RelayedCall implements ReplyListener {
 
     @Override
     public void onFailure(Failure failure) {
-        onResponse(OwnReplies.encodeFailure(failure, headers.grpc));
+        onResponse(LocalReplies.encodeFailure(failure, headers.grpc));
     }
 
     @Override

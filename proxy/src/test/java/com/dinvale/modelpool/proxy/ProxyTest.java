@@ -47,7 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProxyTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final int BULK_THREAD_COUNT = 2;
-    /** Each lane has two to a gateway. */
+    /** Each shard has two to a gateway. */
     private static final int CONNECTION_COUNT = 2 * (2 + BULK_THREAD_COUNT);
 
     private static final int BUFFER_BYTES = 32 << 20;
@@ -139,7 +139,7 @@ class ProxyTest {
                 .sum();
     }
 
-    private static void assertOwnReply(HttpResponse<String> response, Reason reason) {
+    private static void assertLocalReply(HttpResponse<String> response, Reason reason) {
         assertThat(response.statusCode()).isEqualTo(reason.getHttpStatus());
         assertThat(response.headers().map())
                 .containsEntry("modelpool-reason", List.of(reason.name()))
@@ -218,7 +218,7 @@ class ProxyTest {
     @Test
     void offLoopbackRelaysOnlyRequestsWithAKey() {
         startProxy("0.0.0.0", first);
-        assertOwnReply(infer("bulk", "{}"), Reason.UNAUTHENTICATED);
+        assertLocalReply(infer("bulk", "{}"), Reason.UNAUTHENTICATED);
         assertThat(sendRequest(createInference("bulk", "{}").header("Authorization", "Bearer key"))
                         .join()
                         .statusCode())
@@ -272,7 +272,7 @@ class ProxyTest {
         first.holding = true;
         second.holding = true;
         double duplicateCount = readMetric("duplicates");
-        assertOwnReply(infer("critical", "{\"parameters\": {\"timeout\": 2000000}}"), Reason.DEADLINE);
+        assertLocalReply(infer("critical", "{\"parameters\": {\"timeout\": 2000000}}"), Reason.DEADLINE);
         assertThat(readMetric("duplicates")).isEqualTo(duplicateCount);
     }
 
@@ -287,7 +287,7 @@ class ProxyTest {
         waitUntil(() -> readMetric("own_replies") > 0);
         assertThat(readMetric("duplicates")).isBetween(100.0, 100.0 + replies.size() / 10.0);
         second.close();
-        replies.forEach(reply -> assertOwnReply(reply.join(), Reason.DEADLINE));
+        replies.forEach(reply -> assertLocalReply(reply.join(), Reason.DEADLINE));
     }
 
     @Test
@@ -396,7 +396,7 @@ class ProxyTest {
         startProxy(first);
         first.holding = true;
         HttpResponse<String> response = infer("critical", "{}");
-        assertOwnReply(response, Reason.DEADLINE);
+        assertLocalReply(response, Reason.DEADLINE);
         assertThat(response.body()).contains("within 300 ms");
         assertThat(response.headers().firstValue("modelpool-fallback")).contains("r%C3%A9vision");
         waitUntil(() -> first.cancelCount.get() == 1);
@@ -449,7 +449,7 @@ class ProxyTest {
         first.close();
         waitUntil(() -> sendRequest(createRequest("/v2/health/ready")).join().statusCode() == 503);
         HttpResponse<String> response = infer("bulk", "{}");
-        assertOwnReply(response, Reason.NO_CAPACITY);
+        assertLocalReply(response, Reason.NO_CAPACITY);
         assertThat(response.body()).contains(first.address.toString());
         assertThat(response.headers().firstValue("retry-after")).contains("1");
     }
@@ -478,7 +478,7 @@ class ProxyTest {
             held.add(sendRequest(createInference("bulk", megabyte)));
             waitUntil(() -> held.getLast().isDone() || first.arrivals.size() == held.size());
         } while (!held.getLast().isDone());
-        assertOwnReply(held.getLast().join(), Reason.NO_CAPACITY);
+        assertLocalReply(held.getLast().join(), Reason.NO_CAPACITY);
         first.holding = false;
         assertThat(infer("critical", megabyte).statusCode()).isEqualTo(200);
         assertThat(infer("bulk", "{}").statusCode()).isEqualTo(200);
@@ -646,7 +646,7 @@ class ProxyTest {
         waitUntil(() -> first.arrivals.size() == 5);
         proxy.drainAndStop();
         proxy = null;
-        replies.forEach(reply -> assertOwnReply(reply.join(), Reason.DEADLINE));
+        replies.forEach(reply -> assertLocalReply(reply.join(), Reason.DEADLINE));
     }
 
     @Test
@@ -698,10 +698,10 @@ class ProxyTest {
         infer("bulk", "{}");
         first.pause();
         waitUntil(() -> readMetric("gateways_ready") == 0);
-        assertOwnReply(infer("bulk", "{}"), Reason.NO_CAPACITY);
+        assertLocalReply(infer("bulk", "{}"), Reason.NO_CAPACITY);
         // These outlast the backoff, after which the proxy connects again for 5 s.
         for (int count = 0; count < 15; count++) {
-            assertOwnReply(infer("bulk", "{\"parameters\": {\"timeout\": 4000000}}"), Reason.NO_CAPACITY);
+            assertLocalReply(infer("bulk", "{\"parameters\": {\"timeout\": 4000000}}"), Reason.NO_CAPACITY);
             LockSupport.parkNanos(100_000_000);
         }
     }

@@ -17,7 +17,7 @@ class RequestHeapBudgetTest {
     }
 
     @Test
-    void floodedModelsLeaveRoomForOthers() {
+    void floodedModelsLeaveCapacityForOthers() {
         assertThat(reserveAll("flooded", false)).isEqualTo(800);
         assertThat(IntStream.range(0, 20)
                         .map(index -> reserveAll("other-" + index, false))

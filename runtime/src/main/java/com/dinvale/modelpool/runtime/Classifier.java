@@ -34,7 +34,7 @@ final class Classifier {
     private static final int MAX_RESULT_BYTES = 2 << 20;
     private static final int MAX_CLASS_COUNT = 50_000;
 
-    /** Each file is kept whole, because a string for each line would take several times its size. */
+    /** Each file is kept in full, because a string for each line would take several times its size. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Labels(String text, int[] lineStarts) {
         String findLabel(int index) {

@@ -18,7 +18,7 @@ import java.nio.charset.CharacterCodingException;
 
 /** Tensor contents as JSON arrays, for programs without the binary tensor extension. */
 final class JsonElements {
-    /** The heap has room for one long text, so request threads convert texts one at a time. */
+    /** The heap has space for one long text, so request threads convert texts one at a time. */
     private static final Object TEXT_LOCK = new Object();
 
     private JsonElements() {}

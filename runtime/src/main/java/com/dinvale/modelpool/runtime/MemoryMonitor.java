@@ -108,7 +108,7 @@ final class MemoryMonitor implements RequestMemory, AllocationHook.TensorAllocat
     }
 
     /** Includes the tensors that have been allocated, but not yet written. */
-    private long measureRoomBytes() {
+    private long measureAvailableBytes() {
         return ProcessMemory.getLimitBytes() - measureUsedBytes();
     }
 
@@ -126,7 +126,7 @@ final class MemoryMonitor implements RequestMemory, AllocationHook.TensorAllocat
         if (own.exceeded) {
             return 0;
         }
-        long address = makeRoom(own, byteCount) ? heap.allocateBlock(byteCount) : 0;
+        long address = ensureCapacity(own, byteCount) ? heap.allocateBlock(byteCount) : 0;
         if (address == 0) {
             recordExcess(own);
         } else {
@@ -135,13 +135,13 @@ final class MemoryMonitor implements RequestMemory, AllocationHook.TensorAllocat
         return address;
     }
 
-    private boolean makeRoom(Request own, long byteCount) {
+    private boolean ensureCapacity(Request own, long byteCount) {
         long newBytes = heap.countNewBytes(byteCount);
-        if (newBytes == 0 || newBytes <= measureRoomBytes()) {
+        if (newBytes == 0 || newBytes <= measureAvailableBytes()) {
             return true;
         }
         releaseFreedMemory();
-        long missingBytes = heap.countNewBytes(byteCount) - measureRoomBytes();
+        long missingBytes = heap.countNewBytes(byteCount) - measureAvailableBytes();
         if (missingBytes <= 0) {
             return true;
         }
@@ -185,30 +185,30 @@ final class MemoryMonitor implements RequestMemory, AllocationHook.TensorAllocat
 
     private void monitorProcess() {
         while (true) {
-            long roomBytes = Math.min(checkProcess(), memoryBytes);
+            long availableBytes = Math.min(checkProcess(), memoryBytes);
             Linux.waitForProcessCpuTime(
-                    Math.max(MIN_PERIOD_CPU_NANOS, roomBytes / ProcessMemory.MAX_GROWTH_BYTES_PER_NANO));
+                    Math.max(MIN_PERIOD_CPU_NANOS, availableBytes / ProcessMemory.MAX_GROWTH_BYTES_PER_NANO));
         }
     }
 
     /** Returns how much more may become resident before the next check. */
     private synchronized long checkProcess() {
-        long roomBytes = ProcessMemory.getLimitBytes() - ProcessMemory.readResidentBytes();
-        if (roomBytes < 0) {
+        long availableBytes = ProcessMemory.getLimitBytes() - ProcessMemory.readResidentBytes();
+        if (availableBytes < 0) {
             releaseFreedMemory();
-            roomBytes = measureRoomBytes();
+            availableBytes = measureAvailableBytes();
         }
-        if (roomBytes >= 0) {
+        if (availableBytes >= 0) {
             stopCount = 0;
-            return roomBytes;
+            return availableBytes;
         }
         boolean stopping = isStopping();
-        long growthBytes = stopping ? measureUsedBytes() - usedBytesAtStop : -roomBytes;
+        long growthBytes = stopping ? measureUsedBytes() - usedBytesAtStop : -availableBytes;
         if (sessionBytes == 0 || stopCount >= MAX_STOP_COUNT) {
             ReplicaExit.exitProcess(ModelProtocol.OUT_OF_MEMORY_STATUS, "");
         }
         // Beside a stopped request, only further growth shows that another one takes too much.
-        if (!stopping || (-roomBytes > OVERDRAFT_BYTES && growthBytes > SMALL_REQUEST_BYTES)) {
+        if (!stopping || (-availableBytes > OVERDRAFT_BYTES && growthBytes > SMALL_REQUEST_BYTES)) {
             boolean blamesAny = !stopping && growthBytes > OVERDRAFT_BYTES;
             Request largest = findLargestRequest(blamesAny ? -1 : SMALL_REQUEST_BYTES);
             if (largest != null) {

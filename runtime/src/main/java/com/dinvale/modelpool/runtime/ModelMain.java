@@ -46,7 +46,8 @@ public final class ModelMain {
                 SpareWarmUp.runLoads(process.launchId, process.runtime, process.sharedModels);
             }
             SpareWarmUp.runRequests(
-                    process.launchId, (socketName, trial) -> process.serveRequests(socketName, 0, _ -> trial));
+                    process.launchId,
+                    (socketName, warmUpModel) -> process.serveRequests(socketName, 0, _ -> warmUpModel));
         }
         // The first connection initializes classes, which the request threads would otherwise race to do.
         ModelChannel control = new ModelChannel(
@@ -164,7 +165,7 @@ public final class ModelMain {
             throw new UnpackedArchive.FilesEvictedException();
         }
         ProcessMemory.setBudgetBytes(budgetBytes);
-        if (!ProcessMemory.makeRoom(0)) {
+        if (!ProcessMemory.ensureCapacity(0)) {
             throw new OutOfMemoryError();
         }
         loaded.finishLoad();

@@ -95,7 +95,7 @@ public final class ModelProtocol {
     /** To the process: start another request thread. A thread exits when its connection closes. */
     public static final byte ADD_THREAD = 12;
 
-    /** From the process: a load has failed, because the disk lacks room for this 8-byte number of bytes. */
+    /** From the process: a load has failed, because the disk lacks space for this 8-byte number of bytes. */
     public static final byte DISK_FULL = 13;
 
     /** From the process: a load has failed, because pages of the archive's files were evicted meanwhile. */

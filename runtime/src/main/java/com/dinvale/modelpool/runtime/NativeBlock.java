@@ -18,7 +18,7 @@ final class NativeBlock implements AutoCloseable {
 
     /** Throws {@link OutOfMemoryError} beyond the limit of {@link ProcessMemory}. */
     NativeBlock(int byteCount) {
-        ProcessMemory.checkRoom(byteCount);
+        ProcessMemory.checkCapacity(byteCount);
         address = Libc.callLongFunction(MALLOC, byteCount, 0, 0, 0);
         if (address == 0) {
             throw new OutOfMemoryError("cannot allocate " + byteCount + " bytes");

@@ -18,7 +18,7 @@ final class OnnxValues implements AutoCloseable {
     private final MemorySegment scratch;
     private final List<Long> ownedValues = new ArrayList<>();
 
-    /** {@code scratch} has room for a shape, and belongs to the calling thread. */
+    /** {@code scratch} has space for a shape, and belongs to the calling thread. */
     OnnxValues(Arena arena, long allocator, MemorySegment scratch) {
         this.scratch = scratch;
         this.arena = arena;

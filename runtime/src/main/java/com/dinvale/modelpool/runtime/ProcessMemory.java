@@ -66,7 +66,7 @@ final class ProcessMemory {
     }
 
     /** Returns whether {@code byteCount} more bytes are within the limit, if need be after {@link #releaseFreedMemory}. */
-    static boolean makeRoom(long byteCount) {
+    static boolean ensureCapacity(long byteCount) {
         if (readResidentBytes() + byteCount > getLimitBytes()) {
             releaseFreedMemory();
             return readResidentBytes() + byteCount <= getLimitBytes();
@@ -75,15 +75,15 @@ final class ProcessMemory {
     }
 
     /** Throws {@link OutOfMemoryError} beyond the limit. */
-    static void checkRoom(long byteCount) {
-        if (byteCount >= MIN_CHECKED_BYTES && !makeRoom(byteCount)) {
+    static void checkCapacity(long byteCount) {
+        if (byteCount >= MIN_CHECKED_BYTES && !ensureCapacity(byteCount)) {
             throw new OutOfMemoryError("a buffer of " + byteCount + " bytes exceeds the limit");
         }
     }
 
     /** Throws {@link OutOfMemoryError} beyond the limit. */
     static MemorySegment allocateBuffer(Arena arena, long byteCount) {
-        checkRoom(byteCount);
+        checkCapacity(byteCount);
         return arena.allocate(byteCount);
     }
 

@@ -210,9 +210,9 @@ final class Program {
                 long startCpuNanos = ThreadCounters.getCurrent().readThreadCpuNanos(0);
                 pids = listProcesses();
                 treeCpuNanos = BackgroundCpuBudget.readCpuNanos(pids);
-                long roomBytes = sampleProcesses(pids, treeCpuNanos);
-                periodNanos =
-                        selectPeriodNanos(roomBytes, ThreadCounters.getCurrent().readThreadCpuNanos(0) - startCpuNanos);
+                long availableBytes = sampleProcesses(pids, treeCpuNanos);
+                periodNanos = selectPeriodNanos(
+                        availableBytes, ThreadCounters.getCurrent().readThreadCpuNanos(0) - startCpuNanos);
                 if (!stoppedByOthers) {
                     runningNanos = clock.getNanos();
                 }
@@ -254,20 +254,20 @@ final class Program {
             }
         }
         livePids = live;
-        long roomBytes = memory.measureRoomBytes(pids, statuses, treeCpuNanos);
-        if (roomBytes < 0 && !memoryReclaimer.getAsBoolean()) {
+        long availableBytes = memory.measureAvailableBytes(pids, statuses, treeCpuNanos);
+        if (availableBytes < 0 && !memoryReclaimer.getAsBoolean()) {
             ReplicaExit.exitProcess(
                     ModelProtocol.OUT_OF_MEMORY_STATUS, "it had " + (memory.getUsedBytes() >> 20) + " MiB resident");
         }
-        return Math.max(0, roomBytes);
+        return Math.max(0, availableBytes);
     }
 
     static boolean isLive(String status) {
         return !status.isEmpty() && !status.contains("\nState:\tZ");
     }
 
-    private synchronized long selectPeriodNanos(long roomBytes, long sampleCpuNanos) {
-        long growthNanos = roomBytes / ProcessMemory.MAX_GROWTH_BYTES_PER_NANO / Math.max(1, requests.size());
+    private synchronized long selectPeriodNanos(long availableBytes, long sampleCpuNanos) {
+        long growthNanos = availableBytes / ProcessMemory.MAX_GROWTH_BYTES_PER_NANO / Math.max(1, requests.size());
         return Math.clamp(
                 Math.max(growthNanos, SAMPLE_COST_DIVISOR * sampleCpuNanos), MIN_SAMPLE_PERIOD_NANOS, TICK_NANOS);
     }

@@ -65,7 +65,7 @@ final class ProgramMemory {
     }
 
     /** Returns how much more the processes may use, which is negative beyond the limit. {@code treeCpuNanos} is from {@link BackgroundCpuBudget#readCpuNanos}. */
-    long measureRoomBytes(List<Integer> pids, List<String> statuses, long treeCpuNanos) {
+    long measureAvailableBytes(List<Integer> pids, List<String> statuses, long treeCpuNanos) {
         updateFileBytes(pids, treeCpuNanos);
         usedBytes = sumBytes(statuses, "RssAnon", "RssShmem");
         // Read afterwards, so that no sample has the copies of an input without its allowance.

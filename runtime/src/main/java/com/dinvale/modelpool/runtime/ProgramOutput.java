@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 
 /** Copies what a program prints to the worker's log, and keeps the end of it for the message of a failed load. */
 final class ProgramOutput {
-    /** A pipe takes a write of this size whole, also while other processes write to it. */
+    /** A pipe takes a write of this size in full, also while other processes write to it. */
     private static final int BUFFER_BYTES = 4096;
 
     private static final int MAX_TAIL_LENGTH = 500;

@@ -93,8 +93,8 @@ final class PythonInterpreters {
             measuredNanos = System.nanoTime();
             measuredCount = live.size();
             long eachBytes = Math.max(MIN_FORK_BYTES, (program.measureProportionalBytes() - sharedBytes) / live.size());
-            long roomBytes = (ProcessMemory.getBudgetBytes() - sharedBytes) / 4 * 3;
-            maxCount = Math.clamp(roomBytes / eachBytes, 1, slotCount + MAX_WAITING_COUNT);
+            long availableBytes = (ProcessMemory.getBudgetBytes() - sharedBytes) / 4 * 3;
+            maxCount = Math.clamp(availableBytes / eachBytes, 1, slotCount + MAX_WAITING_COUNT);
         }
         return maxCount;
     }

@@ -89,7 +89,7 @@ final class SpareWarmUp {
         }
     }
 
-    /** A frame this small arrives whole. */
+    /** A frame this small arrives in full. */
     private static void readFrame(SocketChannel socket, ByteBuffer frame, byte expectedKind) throws IOException {
         if (socket.read(frame.clear()) < 0 || frame.get(Integer.BYTES) != expectedKind) {
             throw new EOFException("the warm-up has received no frame of kind " + expectedKind);

@@ -95,7 +95,7 @@ final class TensorHeap {
         return start;
     }
 
-    /** Returns the address of a page-aligned block, or 0 if the range has no room. */
+    /** Returns the address of a page-aligned block, or 0 if the range has no space. */
     long allocateBlock(long byteCount) {
         int length = countUnits(byteCount);
         int start = findFreeRange(length);

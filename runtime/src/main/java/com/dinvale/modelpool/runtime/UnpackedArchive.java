@@ -41,7 +41,7 @@ public final class UnpackedArchive {
     /** The hashes of the extracted files and links minus those of the pinned ones, because their paths might not fit the heap. */
     private long uncheckedHashSum;
 
-    /** The disk has no room for the files. */
+    /** The disk has no space for the files. */
     static final class DiskFullException extends IOException {
         private static final long serialVersionUID = 1;
 

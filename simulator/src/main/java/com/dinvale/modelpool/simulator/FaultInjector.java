@@ -145,7 +145,7 @@ final class FaultInjector {
         });
     }
 
-    /** Stops a gateway for good with SIGTERM, or kills it, and starts one with a new id. */
+    /** Stops a gateway permanently with SIGTERM, or kills it, and starts one with a new id. */
     void replaceGateway() {
         faultCount++;
         GatewayNode replaced = world.selectRandom(world.gateways);

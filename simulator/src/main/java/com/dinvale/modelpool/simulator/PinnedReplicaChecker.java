@@ -135,7 +135,7 @@ final class PinnedReplicaChecker {
             String workerId, ModelPolicy victim, PolicySnapshot policy, ClusterInspector inspector) {
         List<ClusterInspector.WorkerView> workers = inspector.listWorkers();
         List<ModelPolicy> incomplete = policy.listModels().stream()
-                .filter(model -> model.getPriority() == Priority.CRITICAL && !isReserveWhole(model, workers))
+                .filter(model -> model.getPriority() == Priority.CRITICAL && !isReserveSatisfied(model, workers))
                 .toList();
         if (victim.getPriority() == Priority.CRITICAL || incomplete.isEmpty()) {
             return false;
@@ -205,7 +205,7 @@ final class PinnedReplicaChecker {
     }
 
     /** A terminating worker is about to exit, so its replicas do not count. */
-    private static boolean isReserveWhole(ModelPolicy model, List<ClusterInspector.WorkerView> workers) {
+    private static boolean isReserveSatisfied(ModelPolicy model, List<ClusterInspector.WorkerView> workers) {
         List<ReplicaStatus> pinned = workers.stream()
                 .filter(worker -> !worker.terminating())
                 .flatMap(worker -> worker.replicas().stream())

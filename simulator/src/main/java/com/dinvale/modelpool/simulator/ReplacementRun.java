@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Gateways lose power one at a time, and others with new ids and empty disks take their places, as under an autoscaler.
- * No operator acts, so every change must be acknowledged and every quota must become whole again by itself.
+ * No operator acts, so every change must be acknowledged and every quota must become available in full again by itself.
  */
 final class ReplacementRun {
     private static final String MODEL = "model";

@@ -139,7 +139,7 @@ class ImpairedWorkerTest {
     }
 
     @Test
-    void elasticReplicaForWhichNoOtherWorkerHasRoomStaysThroughAnImpairment() {
+    void elasticReplicaForWhichNoOtherWorkerHasCapacityStaysThroughAnImpairment() {
         startPool(3, 1);
         String model = MODELS.getFirst();
         operator.changeModel("raise", model, policy -> policy.setQuotaRate(1000).setQuotaBurst(250));

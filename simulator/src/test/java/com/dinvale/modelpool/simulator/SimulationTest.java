@@ -56,7 +56,7 @@ class SimulationTest {
     }
 
     @Test
-    void moveBreaksNoReserveThatItHasMadeWhole() {
+    void moveBreaksNoReserveThatItHasMadeSatisfied() {
         assertThat(List.of(2_009_036, 2_039_635, 2_041_726))
                 .allSatisfy(seed -> assertThat(
                                 Simulation.runSeed(seed, PlantedBug.NONE, null).violation())

@@ -209,7 +209,7 @@ class ArtifactFaultsTest {
     }
 
     @Test
-    void fullDiskFailsOneReplicaUntilThereIsRoom() throws IOException {
+    void fullDiskFailsOneReplicaUntilThereIsCapacity() throws IOException {
         Path cache = Path.of(cluster.getProcesses().getNode("worker-1").dataDir(), "artifacts");
         cluster.getProcesses().killNode("worker-1");
         boolean mounted =

@@ -212,7 +212,7 @@ class ConnectionEdgesTest {
     }
 
     @Test
-    void sendsLargeResultsWholeAfterAHalfClose() throws IOException {
+    void sendsLargeResultsInFullAfterAHalfClose() throws IOException {
         sendHttp1(formatRequest("large", "").repeat(2));
         tcpSocket.shutdownOutput();
         assertThat(List.of(readReply(), readReply())).allMatch(head -> head.startsWith("http/1.1 200"));

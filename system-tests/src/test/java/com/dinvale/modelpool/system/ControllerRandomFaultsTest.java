@@ -376,7 +376,7 @@ class ControllerRandomFaultsTest {
         }
     }
 
-    /** Any members are lost for good, and any others lose their disks. The gateways hold what was acknowledged. */
+    /** Any members are lost permanently, and any others lose their disks. The gateways hold what was acknowledged. */
     private void forceEpoch() throws IOException {
         List<String> survivorIds = shuffleList(memberIds).subList(0, 1 + random.nextInt(memberIds.size()));
         List<String> erasedIds = survivorIds.subList(0, random.nextInt(survivorIds.size() + 1));

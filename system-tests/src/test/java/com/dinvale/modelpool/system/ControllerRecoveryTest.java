@@ -190,7 +190,7 @@ class ControllerRecoveryTest {
     }
 
     @Test
-    void memberWithAFullDiskSaysSoAndRecoversOnceThereIsRoom() throws IOException {
+    void memberWithAFullDiskSaysSoAndRecoversOnceThereIsCapacity() throws IOException {
         String id = fixture.getOtherIds(fixture.findLeader()).getFirst();
         Path disk = fixture.getDataDirectory(id);
         Path small = Files.createDirectory(

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A pool whose policy is too large to be sent or stored whole with each change. */
+/** A pool whose policy is too large to be sent or stored in full with each change. */
 class LargePoolTest {
     private static final String BODY =
             "{\"inputs\":[{\"name\":\"input\",\"datatype\":\"BYTES\",\"shape\":[1],\"data\":[\"receipt\"]}]}";

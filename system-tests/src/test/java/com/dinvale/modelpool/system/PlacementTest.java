@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Rollouts, drains, eviction and the status commands on three workers with room for two models each. */
+/** Rollouts, drains, eviction and the status commands on three workers with capacity for two models each. */
 @SuppressWarnings("NullAway.Init")
 class PlacementTest {
     private static final String GATEWAY = "gateway-0";
@@ -299,7 +299,7 @@ class PlacementTest {
     }
 
     @Test
-    void moreBusyModelsThanRoomNeitherThrashNorTouchPinnedReplicas() {
+    void moreBusyModelsThanCapacityNeitherThrashNorTouchPinnedReplicas() {
         StringBuilder pool =
                 new StringBuilder("models:\n" + formatModel("pinned", 3, cluster.pushModel("pinned", 2, 0)));
         for (int index = 0; index < 6; index++) {
@@ -339,7 +339,7 @@ class PlacementTest {
     }
 
     @Test
-    void requestForAModelWithoutRoomDoesNotWaitForItsDeadline() {
+    void requestForAModelWithoutCapacityDoesNotWaitForItsDeadline() {
         StringBuilder pool = new StringBuilder("models:\n" + formatModel("cold", 0, cluster.pushModel("cold", 2, 0)));
         for (String name : List.of("first", "second")) {
             pool.append(formatModel(name, 0, cluster.pushModel(name, 2, 0))

@@ -43,7 +43,7 @@ class ProxySystemTest {
         httpAddress = proxy.httpAddress();
         grpcAddress = proxy.grpcAddress();
         TestCluster.waitUntil(
-                "three gateways in both lanes",
+                "three gateways in both shards",
                 () -> runClient("curl", "--silent", httpAddress + "/metrics")
                                 .lines()
                                 .filter(line -> line.matches("modelpool_proxy_gateways_ready.* 3.0"))

@@ -51,7 +51,7 @@ class RoutingFaultsTest {
         stoppedProcesses.clear();
     }
 
-    /** Each test has a model of its own, so that it starts with fresh processes and counters. */
+    /** Each test has a model of its own, so that it starts with new processes and counters. */
     private void deployModel(String name, double computeMillis, String deadline) {
         model = name;
         digest = cluster.pushMappedModel(name, computeMillis, 0);

@@ -31,7 +31,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The files of earlier releases open whole: {@code cluster.json}, the controllers' logs, a backup, the store, a worker's
+ * The files of earlier releases open in full: {@code cluster.json}, the controllers' logs, a backup, the store, a worker's
  * cache and a gateway's policy. {@code save_release_data.py} has written the archives with the commits 44d2798, fb3a3fd and
  * d58caf23; the controllers in that of 0.2.1 had stalled.
  */
@@ -41,7 +41,7 @@ class StoredDataTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"0.2.1", "0.3.0", "0.4.0"})
-    void clusterAndBackupOpenWhole(String release) throws IOException {
+    void clusterAndBackupOpenInFull(String release) throws IOException {
         extractArchive("/releases/" + release + ".zip");
         JsonNode expected = JsonMapper.shared().readTree(directory.resolve("expected.json"));
         int artifactCount;
@@ -87,7 +87,7 @@ class StoredDataTest {
 
     /** The policy of a gateway of 0.4.0 is all that is left of the pool. */
     @Test
-    void policyOfAGatewayOpensWhole() throws IOException {
+    void policyOfAGatewayOpensInFull() throws IOException {
         extractArchive("/releases/0.4.0.zip");
         JsonNode expected = JsonMapper.shared().readTree(directory.resolve("expected.json"));
         Path policyFile = directory.resolve("nodes/gateway-0/policy-gateway-0/policy");

@@ -78,7 +78,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
         dial.run();
     }
 
-    /** Counts this handshake against {@link #MAX_ACCEPTED_COUNT}, and returns false if there is no room. */
+    /** Counts this handshake against {@link #MAX_ACCEPTED_COUNT}, and returns false if there is no space. */
     boolean tryAdmit() {
         if (ACCEPTED.size() == MAX_ACCEPTED_COUNT) {
             if (startNanos - ACCEPTED.getFirst().startNanos < STALE_NANOS) {

@@ -122,7 +122,7 @@ final class Fields {
         throw createError(key, "a number from " + minimum + " to " + maximum);
     }
 
-    long getWholeNumber(String key, long minimum, long maximum) {
+    long getInteger(String key, long minimum, long maximum) {
         if (convertNumber(getValue(key)) instanceof Number number
                 && number.doubleValue() == (double) number.longValue()
                 && number.longValue() >= minimum

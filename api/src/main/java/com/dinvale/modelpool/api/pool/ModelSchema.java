@@ -199,10 +199,10 @@ public final class ModelSchema {
     private static void parseExecutionShape(Fields fields, ModelPolicy.Builder model) {
         if (fields.hasKey("batching")) {
             model.setMaxBatchSize((int) fields.getMapping("batching", List.of("max_batch_size"))
-                    .getWholeNumber("max_batch_size", 1, MAX_BATCH_SIZE));
+                    .getInteger("max_batch_size", 1, MAX_BATCH_SIZE));
         }
         if (fields.hasKey("threads")) {
-            model.setThreads((int) fields.getWholeNumber("threads", 1, MAX_THREADS));
+            model.setThreads((int) fields.getInteger("threads", 1, MAX_THREADS));
         }
     }
 
@@ -227,7 +227,7 @@ public final class ModelSchema {
         }
         model.setReserveReplicas(
                 reserve.hasKey("replicas")
-                        ? (int) reserve.getWholeNumber("replicas", critical ? 1 : 0, MAX_COUNT)
+                        ? (int) reserve.getInteger("replicas", critical ? 1 : 0, MAX_COUNT)
                         : (int) Math.ceil(model.getReserveSlots() / threadCount));
         if (critical && !reserve.hasKey("slots")) {
             if (model.getReserveReplicas() > MAX_COUNT / threadCount) {
@@ -241,10 +241,10 @@ public final class ModelSchema {
     private static void parseReplicaLimits(Fields fields, ModelPolicy.Builder model) {
         if (fields.hasKey("standby_replicas")
                 && !(fields.getValue("standby_replicas") instanceof String text && text.equalsIgnoreCase("auto"))) {
-            model.setStandbyReplicas((int) fields.getWholeNumber("standby_replicas", 0, MAX_COUNT));
+            model.setStandbyReplicas((int) fields.getInteger("standby_replicas", 0, MAX_COUNT));
         }
         if (fields.hasKey("max_replicas")) {
-            model.setMaxReplicas((int) fields.getWholeNumber("max_replicas", 0, MAX_COUNT));
+            model.setMaxReplicas((int) fields.getInteger("max_replicas", 0, MAX_COUNT));
             if (model.getMaxReplicas() < model.getReserveReplicas()) {
                 throw fields.createError(
                         "max_replicas", "at least reserve.replicas, which is " + model.getReserveReplicas());

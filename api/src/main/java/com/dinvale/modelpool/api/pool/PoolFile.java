@@ -153,7 +153,7 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<Ten
         }
         return new PoolFile(
                 fields.hasKey("revision")
-                        ? OptionalLong.of(fields.getWholeNumber("revision", 0, Long.MAX_VALUE))
+                        ? OptionalLong.of(fields.getInteger("revision", 0, Long.MAX_VALUE))
                         : OptionalLong.empty(),
                 List.copyOf(models),
                 hasTenants

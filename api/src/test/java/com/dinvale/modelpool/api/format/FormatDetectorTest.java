@@ -161,7 +161,7 @@ class FormatDetectorTest {
         Files.write(archive, Arrays.copyOf(intact, intact.length / 2));
         assertThatThrownBy(() -> listEntries(archive)).hasMessageContaining("truncated");
         Random random = new Random(1);
-        for (int trial = 0; trial < 1000; trial++) {
+        for (int iteration = 0; iteration < 1000; iteration++) {
             byte[] damaged = intact.clone();
             damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
             Files.write(archive, damaged);

@@ -51,7 +51,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
  * Artifacts in an S3 bucket, which must have read-after-write consistency. S3 has no lock, so an approval and a deletion
- * each write a marker and then look for the other's: whatever their timing, at least one sees the other and gives way.
+ * each write a marker and then look for the other's: whatever their timing, at least one sees the other and aborts.
  */
 public final class S3Store implements ArtifactStore {
     /** The requests of an older deletion marker have expired, even if the collector's clock was as far ahead as S3 accepts. */

@@ -126,7 +126,7 @@ final class ArtifactCache implements Closeable {
         return usedBytes;
     }
 
-    /** Reserves room for a new artifact. If evictions cannot make enough, it throws and evicts nothing. */
+    /** Reserves space for a new artifact. If evictions cannot make enough, it throws and evicts nothing. */
     CacheEntry createEntry(String digest, long sizeBytes) throws IOException {
         Files.createDirectories(directory);
         long freeBytes = measureFreeBytes();
@@ -143,7 +143,7 @@ final class ArtifactCache implements Closeable {
         return addEntry(new CacheEntry(directory, digest, sizeBytes, false));
     }
 
-    /** Evicts entries until the disk has room for {@code byteCount} bytes, or all that remain are in use. */
+    /** Evicts entries until the disk has space for {@code byteCount} bytes, or all that remain are in use. */
     void freeDiskSpace(long byteCount) {
         long targetBytes = usedBytes + measureFreeBytes() - DISK_HEADROOM_BYTES - byteCount;
         while (usedBytes > targetBytes && evictEntry()) {}

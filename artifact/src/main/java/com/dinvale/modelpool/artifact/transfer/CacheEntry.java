@@ -45,7 +45,7 @@ final class CacheEntry {
         /** The chunk has been written. The receiver must retain {@code data} to use it after the call. */
         void onChunk(ChunkManifest manifest, int index, ByteBuf data);
 
-        /** The file is whole and no longer open for writing. One without a name gets that next. */
+        /** The file is complete and no longer open for writing. One without a name gets that next. */
         default void onFileWritten() {}
     }
 

@@ -16,7 +16,7 @@ abstract class ChunkSource {
         /** The listener must retain {@code data} to use it after returning. */
         void onChunk(ChunkSource source, int index, ByteBuf data);
 
-        /** The source may have room for requests, or more chunks. */
+        /** The source may have space for requests, or more chunks. */
         void onReady();
 
         /** {@code permanent} means that asking the same source again cannot help. */
@@ -36,7 +36,7 @@ abstract class ChunkSource {
     /** A request for this source waits for the download cap. */
     boolean reserved;
 
-    /** The number of the trial that opened this source, or 0. It may repeat the requests of a source with a lower one. */
+    /** The number of the probe that opened this source, or 0. It may repeat the requests of a source with a lower one. */
     final int generation;
 
     private long sampledBytes;

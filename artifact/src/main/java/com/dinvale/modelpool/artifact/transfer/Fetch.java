@@ -48,13 +48,13 @@ final class Fetch implements ChunkSource.Listener {
     private final Deque<String> sparePeers = new ArrayDeque<>();
     /** The stores that have failed since the last request for sources, and whether permanently. */
     private final Map<StoreSelector.Store, Boolean> failedStores = new HashMap<>();
-    /** The stores that have had a trial since the list was last exhausted. */
+    /** The stores that have had a probe since the list was last exhausted. */
     private final Set<StoreSelector.Store> triedStores = new HashSet<>();
 
     private FetchPriority priority;
     private RateMonitor monitor;
-    private @Nullable Trial trial;
-    private int trialCount;
+    private @Nullable Probe probe;
+    private int probeCount;
     private @Nullable ChunkManifest manifest;
     private long stalledNanos;
     private int timeoutCount;
@@ -77,7 +77,7 @@ final class Fetch implements ChunkSource.Listener {
      * @param peer empty for a store
      * @param tracked false if one store competes with another, which does not concern the tracker
      */
-    private record Trial(int generation, String peer, boolean tracked) {}
+    private record Probe(int generation, String peer, boolean tracked) {}
 
     /** {@code callback} gets null once the entry is complete, or else why the fetch failed. */
     Fetch(
@@ -109,7 +109,7 @@ final class Fetch implements ChunkSource.Listener {
         if (other.outranks(priority)) {
             priority = other;
             monitor = downloader.createRateMonitor(priority);
-            trial = null;
+            probe = null;
             sources.removeSources(_ -> true);
             requestSources();
         }
@@ -152,7 +152,7 @@ final class Fetch implements ChunkSource.Listener {
     }
 
     private List<String> listPeers() {
-        return sources.listSources(source -> !isOnTrial(source)).stream()
+        return sources.listSources(source -> !isProbedSource(source)).stream()
                 .map(ChunkSource::getPeerAddress)
                 .filter(Objects::nonNull)
                 .toList();
@@ -169,9 +169,9 @@ final class Fetch implements ChunkSource.Listener {
     }
 
     void onTrackerReply(TrackerReply reply) {
-        if (reply.hasTrial()) {
-            if (!startTrial(reply.getTrial().getPeer(), true)) {
-                reportTrial(SourceTrial.newBuilder().setStage(SourceTrial.Stage.FAILED));
+        if (reply.hasProbe()) {
+            if (!startProbe(reply.getProbe().getPeer(), true)) {
+                reportProbe(SourceProbe.newBuilder().setStage(SourceProbe.Stage.FAILED));
             }
             return;
         }
@@ -189,7 +189,7 @@ final class Fetch implements ChunkSource.Listener {
     }
 
     private void replaceSources(List<String> peers, boolean useStore) {
-        sources.removeSources(source -> !isOnTrial(source)
+        sources.removeSources(source -> !isProbedSource(source)
                 && (source.getPeerAddress() == null ? !useStore : !peers.contains(source.getPeerAddress())));
         List<String> currentPeers = listPeers();
         if (useStore) {
@@ -218,51 +218,51 @@ final class Fetch implements ChunkSource.Listener {
     }
 
     private boolean isLastingStoreSource(ChunkSource source) {
-        return source instanceof StoreSource && !isOnTrial(source);
+        return source instanceof StoreSource && !isProbedSource(source);
     }
 
-    private boolean isOnTrial(ChunkSource source) {
-        return trial != null && source.generation == trial.generation();
+    private boolean isProbedSource(ChunkSource source) {
+        return probe != null && source.generation == probe.generation();
     }
 
     /** Tries each of the other stores without the tracker, and then asks that for a source. */
-    private void requestTrial() {
+    private void requestProbe() {
         StoreSource reader = findStoreSource();
         if (reader != null) {
             triedStores.add(reader.store);
         }
         boolean untracked = scheme == TransferScheme.STORE || !downloader.hasLeader();
         if ((reader != null || untracked) && downloader.getStores().findStore(triedStores) != null) {
-            startTrial("", reader == null);
+            startProbe("", reader == null);
             return;
         }
         if (reader != null || untracked) {
             triedStores.clear();
         }
         if (!untracked) {
-            reportTrial(SourceTrial.newBuilder().setEstimatedNanos(monitor.estimateNanos(artifact.getSizeBytes())));
+            reportProbe(SourceProbe.newBuilder().setEstimatedNanos(monitor.estimateNanos(artifact.getSizeBytes())));
         } else if (!sparePeers.isEmpty() && !listPeers().contains(sparePeers.peek())) {
-            startTrial(sparePeers.remove(), true);
+            startProbe(sparePeers.remove(), true);
         }
     }
 
-    private boolean startTrial(String peer, boolean tracked) {
-        if (!monitor.startTrial()) {
+    private boolean startProbe(String peer, boolean tracked) {
+        if (!monitor.startProbe()) {
             return false;
         }
-        trial = new Trial(++trialCount, peer, tracked);
+        probe = new Probe(++probeCount, peer, tracked);
         if (peer.isEmpty()) {
             StoreSelector.Store store = downloader.getStores().selectStore(triedStores);
             triedStores.add(store);
-            sources.connectStore(store, trialCount, false);
+            sources.connectStore(store, probeCount, false);
         } else {
-            sources.connectPeer(peer, priority, trialCount);
+            sources.connectPeer(peer, priority, probeCount);
         }
         return true;
     }
 
-    private void endTrial(boolean succeeded) {
-        Trial ending = Objects.requireNonNull(trial);
+    private void endProbe(boolean succeeded) {
+        Probe ending = Objects.requireNonNull(probe);
         if (succeeded) {
             LOG.info(
                     "fetch of {}: {} is much faster than the earlier sources",
@@ -276,23 +276,23 @@ final class Fetch implements ChunkSource.Listener {
             }
             // A swarm's peers stay, because they may get faster sources too. A chain's parent would delay its
             // successors.
-            sources.removeSources(source -> scheme != TransferScheme.SWARM && !isOnTrial(source));
+            sources.removeSources(source -> scheme != TransferScheme.SWARM && !isProbedSource(source));
             triedStores.clear();
         } else {
-            sources.removeSources(this::isOnTrial);
+            sources.removeSources(this::isProbedSource);
         }
-        trial = null;
+        probe = null;
         if (ending.tracked()) {
-            reportTrial(SourceTrial.newBuilder()
+            reportProbe(SourceProbe.newBuilder()
                     .setPeer(ending.peer())
-                    .setStage(succeeded ? SourceTrial.Stage.SUCCEEDED : SourceTrial.Stage.FAILED));
+                    .setStage(succeeded ? SourceProbe.Stage.SUCCEEDED : SourceProbe.Stage.FAILED));
         }
     }
 
-    private void reportTrial(SourceTrial.Builder message) {
+    private void reportProbe(SourceProbe.Builder message) {
         if (scheme != TransferScheme.STORE) {
             downloader.sendToTracker(
-                    SourceRequest.newBuilder().setDigest(getDigest()).setTrial(message));
+                    SourceRequest.newBuilder().setDigest(getDigest()).setProbe(message));
         }
     }
 
@@ -357,12 +357,12 @@ final class Fetch implements ChunkSource.Listener {
 
     private void storeChunk(int index, ByteBuf data, boolean fromStore) {
         stalledNanos = 0;
-        // After a trial has begun, two sources may deliver one chunk.
+        // After a probe has begun, two sources may deliver one chunk.
         while (!entry.hasChunk(index)) {
             try {
                 entry.writeChunk(index, data, fromStore);
             } catch (IOException e) {
-                // Something else may have filled the disk since the room was reserved.
+                // Something else may have filled the disk since the space was reserved.
                 if (entry.getFile().toFile().getUsableSpace() >= entry.getUnwrittenBytes()
                         || !downloader.evictEntry()) {
                     endFetch("cannot write " + entry.getFile() + ": " + e.getMessage());
@@ -389,11 +389,11 @@ final class Fetch implements ChunkSource.Listener {
         String peer = source.getPeerAddress();
         LOG.info("fetch of {}: {} failed: {}", getDigest(), peer == null ? "the store" : "peer " + peer, cause);
         downloader.getMetrics().sourceFailureCount++;
-        boolean onTrial = isOnTrial(source);
+        boolean probed = isProbedSource(source);
         sources.removeSource(source);
-        if (onTrial) {
-            monitor.abortTrial();
-            endTrial(false);
+        if (probed) {
+            monitor.abortProbe();
+            endProbe(false);
         } else if (source instanceof StoreSource reader) {
             onStoreFailed(reader.store, cause, permanent);
         } else if (peer != null) {
@@ -435,7 +435,7 @@ final class Fetch implements ChunkSource.Listener {
         for (ChunkSource source : sources.listSources(_ -> true)) {
             awaitingReply |= source.isAwaitingReply();
             long sourceBytes = source.sampleBytes();
-            receivedBytes += trial == null || isOnTrial(source) ? sourceBytes : 0;
+            receivedBytes += probe == null || isProbedSource(source) ? sourceBytes : 0;
             source.silentNanos = source.isAwaitingReply() ? source.silentNanos + elapsedNanos : 0;
             // The timeout grows, so that peers on a saturated machine or network are not all given up in turn.
             long timeoutNanos = source.getPeerAddress() == null
@@ -459,9 +459,9 @@ final class Fetch implements ChunkSource.Listener {
             sources.abandonStripe();
         }
         switch (monitor.onTick(elapsedNanos, receivedBytes, stalled, countRemainingBytes())) {
-            case REQUEST_TRIAL -> requestTrial();
-            case KEEP_TRIAL_SOURCE -> endTrial(true);
-            case CLOSE_TRIAL_SOURCE -> endTrial(false);
+            case REQUEST_PROBE -> requestProbe();
+            case KEEP_PROBE_SOURCE -> endProbe(true);
+            case CLOSE_PROBE_SOURCE -> endProbe(false);
             case NONE -> {}
         }
         if (stalledNanos >= FAILURE_NANOS) {

@@ -166,7 +166,7 @@ final class FetchSources {
 
     private ChunkPicker.@Nullable Range pickChunks(ChunkSource source, int maxCount) {
         ChunkPicker.Range range = scheme == TransferScheme.SWARM ? pickSwarmChunks(source, maxCount) : null;
-        // The source of a trial has the whole artifact, and must not wait for what slower ones have or were asked for.
+        // The source of a probe has the whole artifact, and must not wait for what slower ones have or were asked for.
         if (range == null && (scheme != TransferScheme.SWARM || source.generation > 0)) {
             range = picker.pickInOrder(maxCount);
         }

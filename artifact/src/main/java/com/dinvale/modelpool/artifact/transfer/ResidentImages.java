@@ -101,7 +101,7 @@ final class ResidentImages {
         updateImages();
     }
 
-    /** Takes a verified chunk of a fetch, if there is room for the image of {@code entry}. */
+    /** Takes a verified chunk of a fetch, if there is space for the image of {@code entry}. */
     void offerChunk(CacheEntry entry, ChunkManifest manifest, int index, ByteBuf data) {
         if (!imagesByEntry.containsKey(entry) && selectEntries().contains(entry)) {
             createImage(entry);

@@ -75,7 +75,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
         submitTask(() -> engine.cancelPrefetch(digest));
     }
 
-    /** Evicts unused artifacts until the disk has room for {@code byteCount} bytes of other files. */
+    /** Evicts unused artifacts until the disk has space for {@code byteCount} bytes of other files. */
     public void freeDiskSpace(long byteCount) {
         submitTask(() -> engine.freeDiskSpace(byteCount));
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P6. A replica on a healthy worker is unpinned or evicted only if its model keeps its warm set, or if workers are lost and
- * a critical reserve that no move could place takes its capacity; no worker holds more than it has room for; and a model
+ * a critical reserve that no move could place takes its capacity; no worker holds more than it has capacity for; and a model
  * that stays within its reserved slots is served, whatever the others do.
  */
 final class ReserveCheck extends PromiseCheck {
@@ -33,10 +33,14 @@ final class ReserveCheck extends PromiseCheck {
     private @Nullable StatusView previous;
     private long pinnedObservationCount;
 
-    /** A model's requests by second, and the seconds in which a sample showed its warm set whole or short. */
+    /** A model's requests by second, and the seconds in which a sample showed its warm set satisfied or short. */
     @SuppressWarnings("ArrayRecordComponent") // Counters that are never compared.
     private record Demand(
-            int[] attemptCounts, int[] requestCounts, int[] failureCounts, BitSet wholeSeconds, BitSet shortSeconds) {}
+            int[] attemptCounts,
+            int[] requestCounts,
+            int[] failureCounts,
+            BitSet satisfiedSeconds,
+            BitSet shortSeconds) {}
 
     ReserveCheck(History history, FaultTimeline faults, PolicyTimeline policies) {
         super(history, faults);
@@ -51,7 +55,7 @@ final class ReserveCheck extends PromiseCheck {
 
     @Override
     void observeStatus(StatusView status) {
-        status.sample().changedWorkers().forEach(this::checkRoom);
+        status.sample().changedWorkers().forEach(this::checkCapacity);
         StatusView before = previous;
         previous = status;
         if (before == null) {
@@ -106,9 +110,9 @@ final class ReserveCheck extends PromiseCheck {
         int[] readyCounts = status.countReadyReplicas(workload, healthy::contains);
         int[] formerReadyCounts = before.countReadyReplicas(workload, healthy::contains);
         demandByModel.forEach((model, demand) -> {
-            boolean whole = Math.min(readyCounts[model], formerReadyCounts[model])
+            boolean satisfied = Math.min(readyCounts[model], formerReadyCounts[model])
                     >= Math.max(1, workload.getModels().get(model).group().minReplicas());
-            (whole ? demand.wholeSeconds : demand.shortSeconds).set(fromSecond, toSecond);
+            (satisfied ? demand.satisfiedSeconds : demand.shortSeconds).set(fromSecond, toSecond);
         });
     }
 
@@ -127,7 +131,7 @@ final class ReserveCheck extends PromiseCheck {
         return replica.hasReadyState() && replica.replicaClass().equals("pinned");
     }
 
-    private void checkRoom(WorkerStatus worker) {
+    private void checkCapacity(WorkerStatus worker) {
         List<Workload.Model> models = worker.replicas().stream()
                 .filter(replica -> replica.hasReadyState() || replica.state().equals("loading"))
                 .map(replica -> workload.findModelIndex(replica.model()))
@@ -185,7 +189,7 @@ final class ReserveCheck extends PromiseCheck {
     private long checkDemand(Model model, Demand demand) {
         ModelGroup group = model.group();
         double maxCount = MAX_UTILIZATION * group.reserveSlots() * 1000 / Math.max(1, group.computeMs());
-        int[] seconds = demand.wholeSeconds.stream()
+        int[] seconds = demand.satisfiedSeconds.stream()
                 .filter(second -> second < demand.attemptCounts.length
                         && !demand.shortSeconds.get(second)
                         && demand.attemptCounts[second] <= maxCount

@@ -9,7 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
-/** P1. Only a gateway with an injected fault may lose an attempt, and one that drains must leave room to fail over. */
+/** P1. Only a gateway with an injected fault may lose an attempt, and one that drains must leave time to fail over. */
 final class TerminalReplyCheck extends PromiseCheck {
     private final Map<Long, BitSet> endedByStream = new HashMap<>();
     private final Map<Integer, HistoryEvent.ModelChanged> changesByModel = new HashMap<>();

@@ -67,7 +67,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         writeCall(call);
     }
 
-    final boolean hasRoom() {
+    final boolean hasCapacity() {
         return !retired && countFreeStreams() > 0;
     }
 
@@ -91,7 +91,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Returns a buffer with room for {@code size} bytes, which is sent at the end of this turn of the loop. */
+    /** Returns a buffer with space for {@code size} bytes, which is sent at the end of this turn of the loop. */
     final ByteBuf getOutput(int size) {
         ByteBuf buffer = output.peekLast();
         if (buffer == null || buffer.writableBytes() < size) {

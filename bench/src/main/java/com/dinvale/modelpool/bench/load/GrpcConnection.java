@@ -51,7 +51,7 @@ final class GrpcConnection extends Connection {
     private final ByteBuf headerBlock = Unpooled.buffer();
 
     private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
-    /** The streams that have bytes to send and room in their window. They take turns, one frame each. */
+    /** The streams that have bytes to send and space in their window. They take turns, one frame each. */
     private final ArrayDeque<Stream> sendingStreams = new ArrayDeque<>();
     /** By half the stream id. Frames may still arrive for these. */
     private final BitSet cancelledStreams = new BitSet();

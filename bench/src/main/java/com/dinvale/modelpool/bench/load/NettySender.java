@@ -132,11 +132,11 @@ final class NettySender implements Sender {
         private final Address address;
         private final InetSocketAddress socketAddress;
         private final Set<Connection> connections = new HashSet<>();
-        /** Connections that had room when they were added; the most recently used is first. */
+        /** Connections that had capacity when they were added; the most recently used is first. */
         private final ArrayDeque<Connection> available = new ArrayDeque<>();
 
         private final Set<Connection> opening = new HashSet<>();
-        /** Each takes the next connection that has room, new or not. */
+        /** Each takes the next connection that has capacity, new or not. */
         private final ArrayDeque<Call> waitingCalls = new ArrayDeque<>();
 
         private final CompletableFuture<Void> filled = new CompletableFuture<>();
@@ -162,7 +162,7 @@ final class NettySender implements Sender {
         private void dispatchCalls() {
 
             while (!waitingCalls.isEmpty() && !available.isEmpty()) {
-                if (!available.element().hasRoom()) {
+                if (!available.element().hasCapacity()) {
                     available.remove().listed = false;
                 } else if (waitingCalls.element().done) {
                     waitingCalls.remove();

@@ -32,7 +32,7 @@ final class CpuLayout {
     /**
      * Returns CPU lists by node id, role or {@link #GENERATOR}; empty if {@code allowedCpus} are too few to divide.
      *
-     * @param gatewayCpuCount null for as many as the traffic needs and the machine has room for
+     * @param gatewayCpuCount null for as many as the traffic needs and the machine has capacity for
      */
     static Map<String, String> divideCpus(
             List<Integer> allowedCpus,

@@ -22,7 +22,7 @@ public sealed interface ScenarioEvent {
      * @param role null for every node of {@code zone}
      * @param zone a zone's name, or {@link #LEADER_ZONE}
      * @param count number of victims; in a scaled scenario it includes {@code fraction}
-     * @param durationS null if the fault lasts for good
+     * @param durationS null if the fault is permanent
      * @param batches into how many consecutive batches a restart divides its nodes
      * @param stoppedShare the part of the time for which {@link Action#SLOW} or {@link Action#STALL} stops a node
      */

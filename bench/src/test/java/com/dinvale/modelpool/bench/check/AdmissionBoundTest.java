@@ -15,7 +15,7 @@ class AdmissionBoundTest {
     @Test
     void largestExcessEqualsThatOfAnExhaustiveSearch() {
         SplittableRandom random = new SplittableRandom(1);
-        for (int trial = 0; trial < 200; trial++) {
+        for (int iteration = 0; iteration < 200; iteration++) {
             AdmissionBound bound = new AdmissionBound(List.of(
                     new PolicyTimeline.Version(new ModelPolicy(0, 80, List.of()), 0, RunClock.NEVER, RunClock.NEVER)));
             long[] sent = random.longs(random.nextInt(1, 50), 0, 40)

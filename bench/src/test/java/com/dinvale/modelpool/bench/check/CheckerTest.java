@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class CheckerTest {
     private static final List<ReplicaStatus> PINNED =
             List.of(new ReplicaStatus("receipt-triage", "old", "ready", "pinned"));
-    private static final List<List<ReplicaStatus>> WHOLE_RESERVE = Collections.nCopies(4, PINNED);
+    private static final List<List<ReplicaStatus>> SATISFIED_RESERVE = Collections.nCopies(4, PINNED);
 
     private HistoryBuilder history;
 
@@ -61,8 +61,8 @@ class CheckerTest {
         history.addRequests(RECEIPTS, 1500, 0, 30, 0.03, ReplyCode.RESULT);
         history.addRequests(INVOICES, 1800, 0, 30, 0.1, ReplyCode.RESULT);
         history.addRequests(INVOICES, 9000, 0, 30, 0.001, ReplyCode.QUOTA_EXCEEDED);
-        history.addStatus(1, 1, WHOLE_RESERVE);
-        history.addStatus(9, 1, WHOLE_RESERVE);
+        history.addStatus(1, 1, SATISFIED_RESERVE);
+        history.addStatus(9, 1, SATISFIED_RESERVE);
         killControllers();
         assertThat(Checker.checkPromises(history.finishHistory()))
                 .hasSize(7)
@@ -248,7 +248,7 @@ class CheckerTest {
     @ParameterizedTest
     @CsvSource({"true, false, ready, ''", "false, false, ready, P6", "true, true, ready, P6", "true, false, failed, P6"
     })
-    void pinnedReplicaGivesWayOnlyToACriticalReserveThatIsShort(
+    void pinnedReplicaIsPreemptedOnlyByACriticalReserveThatIsShort(
             boolean killed, boolean emptyWorker, String state, String violated) {
         List<ReplicaStatus> full = List.of(new ReplicaStatus("invoice-classifier", "invoice", "ready", "pinned"));
         List<ReplicaStatus> preempted = List.of(new ReplicaStatus("receipt-triage", "old", state, "pinned"));
@@ -288,8 +288,8 @@ class CheckerTest {
     @ParameterizedTest
     @CsvSource({"500, P6", "1000, ''"})
     void modelWithinItsReserveIsServed(int requestCount, String violated) {
-        history.addStatus(0, 1, WHOLE_RESERVE);
-        history.addStatus(9, 1, WHOLE_RESERVE);
+        history.addStatus(0, 1, SATISFIED_RESERVE);
+        history.addStatus(9, 1, SATISFIED_RESERVE);
         history.addRequests(RECEIPTS, requestCount, 1, 8, 0.03, ReplyCode.RESULT);
         history.addRequests(RECEIPTS, 20, 1, 8, 0.001, ReplyCode.NO_CAPACITY);
         assertViolated(violated);

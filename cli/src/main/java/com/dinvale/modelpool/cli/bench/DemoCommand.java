@@ -29,7 +29,7 @@ public final class DemoCommand implements Callable<Integer> {
         long workers = Math.min(
                 burnWorkers >= MIN_WORKERS ? burnWorkers : 2L * Machine.countCores(),
                 Machine.readAvailableMemory() / BYTES_PER_WORKER);
-        // A multiple of ten keeps the reserves whole numbers.
+        // A multiple of ten keeps the reserves integers.
         double scale = (double) Math.clamp(workers - workers % MIN_WORKERS, MIN_WORKERS, MAX_WORKERS) / pool.workers();
         if (options.sizeScale == null) {
             options.sizeScale = "1/256";

@@ -143,7 +143,7 @@ public final class MeasureCommand implements Callable<Integer> {
             RequestTimer timer, @Nullable AdminClient admin, JsonNode entry, List<Supplier<InferenceRequest>> inputs)
             throws InterruptedException {
         InferenceRequest first = inputs.getFirst().get();
-        BatchTrial batches = new BatchTrial(timer, first);
+        BatchMeasurement batches = new BatchMeasurement(timer, first);
         inputs.forEach(input -> batches.addInputs(input.get().inputs()));
         // A request may wait for one batch and run in the next, and the queue needs time too.
         double maxBatchMillis =
@@ -152,14 +152,14 @@ public final class MeasureCommand implements Callable<Integer> {
                         / 1e6
                         / 4;
         return new Advice(
-                batches.runTrial(duration, maxBatchMillis),
+                batches.runMeasurement(duration, maxBatchMillis),
                 TensorRows.countRows(first.inputs()),
                 admin == null || entry.isMissingNode() || threadCounts.isEmpty()
-                        ? ThreadTrial.estimateThreads(serviceNanos.getMean() / 1e6)
-                        : ThreadTrial.measureThreads(admin, timer, entry, first, threadCounts, duration));
+                        ? ThreadMeasurement.estimateThreads(serviceNanos.getMean() / 1e6)
+                        : ThreadMeasurement.measureThreads(admin, timer, entry, first, threadCounts, duration));
     }
 
-    private record Advice(BatchTrial.Result batches, long rowsPerRequest, ThreadTrial threads) {
+    private record Advice(BatchMeasurement.Result batches, long rowsPerRequest, ThreadMeasurement threads) {
         String formatText() {
             Boolean independent = batches.independent();
             return String.format(

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 public final class ProxyCommand implements Callable<Integer> {
     private static final int MAX_BULK_THREADS = 64;
     private static final long MIN_BUFFER_BYTES = 1 << 20;
-    /** Leaves room for the sockets' buffers in the JVM's limit on direct memory (conf/proxy.options). */
+    /** Leaves space for the sockets' buffers in the JVM's limit on direct memory (conf/proxy.options). */
     private static final long MAX_BUFFER_BYTES = 8L << 30;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "Directory of a local cluster, as given to 'up'.")

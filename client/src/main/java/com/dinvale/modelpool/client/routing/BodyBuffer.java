@@ -7,7 +7,7 @@ import io.netty.buffer.CompositeByteBuf;
 
 /**
  * A body that counts against a {@link BufferBudget} until its last reference is released. It grows in chunks that the
- * allocator pools, so a large body is neither copied again nor put in fresh pages.
+ * allocator pools, so a large body is neither copied again nor put in new pages.
  */
 public sealed class BodyBuffer extends CompositeByteBuf permits ResponseBuffer {
     private static final int MAX_CHUNK_BYTES = 64 << 10;

@@ -17,7 +17,7 @@ public final class BufferBudget {
     /** Approximates the objects of a call. */
     static final int CALL_OVERHEAD_BYTES = 1024;
 
-    /** Each use may fill the budget to a number of 32nds, so that it leaves room for the more urgent ones. */
+    /** Each use may fill the budget to a number of 32nds, so that it leaves space for the more urgent ones. */
     enum Use {
         LARGE_BODY(24, 30),
         /** Does not wait behind larger responses, which may belong to a caller that does not read. */
@@ -82,7 +82,7 @@ public final class BufferBudget {
         return limitBytes / 32 * (critical ? use.criticalLevel : use.sharedLevel);
     }
 
-    /** Returns the room that a large body leaves for the oldest waiting response of its priority, and of a higher one. */
+    /** Returns the space that a large body leaves for the oldest waiting response of its priority, and of a higher one. */
     private long getClaimedBytes(boolean critical) {
         return getOldestClaimBytes(criticalClaims) + (critical ? 0 : getOldestClaimBytes(sharedClaims));
     }

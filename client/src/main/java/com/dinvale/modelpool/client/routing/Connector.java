@@ -31,7 +31,7 @@ public final class Connector {
     private final Class<? extends Channel> channelType;
     private final @Nullable Supplier<SslContext> tlsContexts;
 
-    /** {@code channelType} must suit the lanes' event loops. Without {@code tlsContexts}, there is no TLS. */
+    /** {@code channelType} must suit the shards' event loops. Without {@code tlsContexts}, there is no TLS. */
     public Connector(Class<? extends Channel> channelType, @Nullable Supplier<SslContext> tlsContexts) {
         this.channelType = channelType;
         this.tlsContexts = tlsContexts;

@@ -101,7 +101,7 @@ abstract class Exchange extends EndpointStream {
         if (body == null || !body.isLarge()) {
             return false;
         }
-        boolean reserved = body.tryReserveWhole();
+        boolean reserved = body.tryReserveFullLength();
         if (!reserved) {
             onBufferShortage();
         }

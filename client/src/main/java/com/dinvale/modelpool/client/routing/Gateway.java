@@ -15,18 +15,18 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's connections to one gateway. Large requests have a connection of their own, so that small ones do not wait
- * behind them. Confined to the lane's event loop.
+ * One shard's connections to one gateway. Large requests have a connection of their own, so that small ones do not wait
+ * behind them. Confined to the shard's event loop.
  */
 final class Gateway {
     private static final long CONNECT_TIMEOUT_MILLIS = 5000;
     private static final long MIN_RECONNECT_MILLIS = 50;
     private static final long MAX_RECONNECT_MILLIS = 1000;
 
-    /** What the gateways of a lane share. */
+    /** What the gateways of a shard share. */
     record Context(EventLoop loop, PauseAwareClock clock, Connector connector, Runnable onChange) {}
 
-    /** On the lane's clock. */
+    /** On the shard's clock. */
     long lastResultNanos = Long.MIN_VALUE;
 
     /** As it last reported; empty if it has none. */

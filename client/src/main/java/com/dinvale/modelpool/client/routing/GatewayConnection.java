@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** One HTTP/2 connection to a gateway, and whether it answers. Confined to the event loop of its lane. */
+/** One HTTP/2 connection to a gateway, and whether it answers. Confined to the event loop of its shard. */
 final class GatewayConnection extends Http2Endpoint<Exchange> {
     private static final Thresholds THRESHOLDS = Thresholds.DEFAULT;
     /** A connection is replaced before its stream ids run out. */

@@ -1,7 +1,7 @@
 package com.dinvale.modelpool.client.routing;
 
 /**
- * The gateways as one lane sees them.
+ * The gateways as one shard sees them.
  *
  * @param knownCount those that are configured or have confirmed their identity
  * @param readyCount those of them that are connected and ready

@@ -17,10 +17,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The gateways that one lane connects to: the configured ones, and those that gateways name. A named one gets calls only
+ * The gateways that one shard connects to: the configured ones, and those that gateways name. A named one gets calls only
  * on connections on which it has confirmed its identity, because its address may mean another server where the caller runs,
  * or pass to one. Confined to the
- * lane's event loop.
+ * shard's event loop.
  */
 final class GatewayDiscovery {
     private static final AsciiString PATH = AsciiString.cached("/v2/gateways");

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to a pool's gateways with failover, hedging, retry budgets and a deadline timer, without decoding their
- * bodies. The Java client and the proxy are built on it. Critical models have a lane of their own, which is a thread with
+ * bodies. The Java client and the proxy are built on it. Critical models have a shard of their own, which is a thread with
  * its connections, so that other traffic cannot delay them. Thread-safe.
  */
 public final class GatewayRouter {
@@ -24,10 +24,10 @@ public final class GatewayRouter {
 
     private final Map<String, ModelProfile> profiles = new ConcurrentHashMap<>();
     private final RouterCounters counters = new RouterCounters();
-    private final Lane criticalLane;
-    private final Lane sharedLane;
-    private final List<Lane> bulkLanes;
-    private final List<Lane> lanes;
+    private final EventLoopShard criticalShard;
+    private final EventLoopShard sharedShard;
+    private final List<EventLoopShard> bulkShards;
+    private final List<EventLoopShard> shards;
     private final AtomicInteger nextBulkIndex = new AtomicInteger();
 
     /**
@@ -37,18 +37,19 @@ public final class GatewayRouter {
      */
     public GatewayRouter(
             RouterSettings settings, EventLoop criticalLoop, EventLoop sharedLoop, List<EventLoop> bulkLoops) {
-        lanes = Stream.concat(Stream.of(criticalLoop, sharedLoop), bulkLoops.stream())
-                .map(loop -> new Lane(loop, settings, profiles, counters))
+        shards = Stream.concat(Stream.of(criticalLoop, sharedLoop), bulkLoops.stream())
+                .map(loop -> new EventLoopShard(loop, settings, profiles, counters))
                 .toList();
-        criticalLane = lanes.get(0);
-        sharedLane = lanes.get(1);
-        bulkLanes = bulkLoops.isEmpty() ? List.of(sharedLane) : lanes.subList(2, lanes.size());
-        lanes.forEach(lane -> lane.getLoop().execute(lane::start));
+        criticalShard = shards.get(0);
+        sharedShard = shards.get(1);
+        bulkShards = bulkLoops.isEmpty() ? List.of(sharedShard) : shards.subList(2, shards.size());
+        shards.forEach(shard -> shard.getLoop().execute(shard::start));
     }
 
     /** Blocks until a gateway has answered, all have failed, or 5 s have passed. */
     public void awaitFirstConnection() {
-        CompletableFuture.allOf(lanes.stream().map(Lane::getFirstConnection).toArray(CompletableFuture<?>[]::new))
+        CompletableFuture.allOf(
+                        shards.stream().map(EventLoopShard::getFirstConnection).toArray(CompletableFuture<?>[]::new))
                 .completeOnTimeout(null, FIRST_CONNECTION_SECONDS, TimeUnit.SECONDS)
                 .join();
     }
@@ -66,16 +67,16 @@ public final class GatewayRouter {
 
     /** Has a gateway describe the model again if that is due. {@code fields} are those of a {@link GatewayRequest}. */
     public void refreshProfile(String modelName, List<AsciiString> fields) {
-        Lane lane = getLane(isCritical(modelName));
-        lane.getLoop().execute(() -> lane.refreshProfile(modelName, fields));
+        EventLoopShard shard = getShard(isCritical(modelName));
+        shard.getLoop().execute(() -> shard.refreshProfile(modelName, fields));
     }
 
-    private Lane getLane(boolean critical) {
-        return critical ? criticalLane : sharedLane;
+    private EventLoopShard getShard(boolean critical) {
+        return critical ? criticalShard : sharedShard;
     }
 
     public EventLoop getLoop(boolean critical) {
-        return getLane(critical).getLoop();
+        return getShard(critical).getLoop();
     }
 
     public RouterCounters getCounters() {
@@ -83,12 +84,12 @@ public final class GatewayRouter {
     }
 
     public CompletableFuture<GatewayCounts> countGateways(boolean critical) {
-        return CompletableFuture.supplyAsync(getLane(critical)::countGateways, getLoop(critical));
+        return CompletableFuture.supplyAsync(getShard(critical)::countGateways, getLoop(critical));
     }
 
     /** Names each gateway with its last error. */
     public CompletableFuture<String> describeGateways() {
-        return CompletableFuture.supplyAsync(criticalLane::describeGateways, criticalLane.getLoop());
+        return CompletableFuture.supplyAsync(criticalShard::describeGateways, criticalShard.getLoop());
     }
 
     /** Creates the failure of a call that the caller itself ends. */
@@ -107,44 +108,44 @@ public final class GatewayRouter {
      */
     public Runnable startCall(GatewayRequest request, ReplyListener listener) {
         boolean critical = isCritical(request.modelName());
-        Lane lane = critical || request.body().readableBytes() <= BufferBudget.MAX_SMALL_BYTES
-                ? getLane(critical)
-                : bulkLanes.get(Math.floorMod(nextBulkIndex.getAndIncrement(), bulkLanes.size()));
-        PendingCall pending = new PendingCall(lane, request, listener);
-        if (pending.lane.getLoop().inEventLoop()) {
+        EventLoopShard shard = critical || request.body().readableBytes() <= BufferBudget.MAX_SMALL_BYTES
+                ? getShard(critical)
+                : bulkShards.get(Math.floorMod(nextBulkIndex.getAndIncrement(), bulkShards.size()));
+        PendingCall pending = new PendingCall(shard, request, listener);
+        if (pending.shard.getLoop().inEventLoop()) {
             pending.start();
         } else {
-            pending.lane.getLoop().execute(pending::start);
+            pending.shard.getLoop().execute(pending::start);
         }
         return pending;
     }
 
     /** Ends the calls in progress without a result, and closes the connections. */
     public void close() {
-        lanes.forEach(lane -> lane.getLoop().execute(lane::close));
+        shards.forEach(shard -> shard.getLoop().execute(shard::close));
     }
 
     private static final class PendingCall implements Runnable {
-        private final Lane lane;
+        private final EventLoopShard shard;
         private final GatewayRequest request;
         private final ReplyListener listener;
         private @Nullable RoutedCall call;
 
-        PendingCall(Lane lane, GatewayRequest request, ReplyListener listener) {
-            this.lane = lane;
+        PendingCall(EventLoopShard shard, GatewayRequest request, ReplyListener listener) {
+            this.shard = shard;
             this.request = request;
             this.listener = listener;
         }
 
         void start() {
-            call = lane.startCall(request, listener);
+            call = shard.startCall(request, listener);
         }
 
         /** Cancels the call, in a task that follows the one that starts it. */
         @Override
         public void run() {
-            if (!lane.getLoop().isShuttingDown()) {
-                lane.getLoop().execute(() -> {
+            if (!shard.getLoop().isShuttingDown()) {
+                shard.getLoop().execute(() -> {
                     if (call != null) {
                         call.cancel();
                     }

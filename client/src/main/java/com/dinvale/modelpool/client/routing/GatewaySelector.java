@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The gateways that one lane sends calls to. Confined to the lane's event loop. */
+/** The gateways that one shard sends calls to. Confined to the shard's event loop. */
 final class GatewaySelector {
     /** From best to worst. */
     enum Condition {

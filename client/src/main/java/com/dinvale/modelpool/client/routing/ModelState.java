@@ -1,6 +1,6 @@
 package com.dinvale.modelpool.client.routing;
 
-/** What one lane keeps for one model. */
+/** What one shard keeps for one model. */
 final class ModelState {
     private static final long SENDER_MEMORY_NANOS = 2_000_000_000L;
 
@@ -25,7 +25,7 @@ final class ModelState {
     /** The fallback that a gateway named last, for replies that the caller itself produces. */
     String fallback;
 
-    /** On the lane's clock. */
+    /** On the shard's clock. */
     long lastResultNanos = Long.MIN_VALUE;
 
     long nextProfileNanos = System.nanoTime();

@@ -2,7 +2,7 @@ package com.dinvale.modelpool.client.routing;
 
 import com.dinvale.modelpool.api.Failure;
 
-/** Gets exactly one callback for a call that is not cancelled, on the thread of its lane. */
+/** Gets exactly one callback for a call that is not cancelled, on the thread of its shard. */
 public interface ReplyListener {
     /** A gateway's reply, which may be a failure. */
     void onResponse(GatewayResponse response);

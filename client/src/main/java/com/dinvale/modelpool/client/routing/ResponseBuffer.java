@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * responses cannot block each other. What exceeds the largest reservation is kept in a temporary file without a name.
  */
 final class ResponseBuffer extends BodyBuffer {
-    /** A gateway's limit on a result, with room for its framing. */
+    /** A gateway's limit on a result, with space for its framing. */
     static final int MAX_BYTES = 81 << 20;
 
     private final BufferBudget.Claim claim;
@@ -45,8 +45,8 @@ final class ResponseBuffer extends BodyBuffer {
         return announcedLarge || readableBytes() >= BufferBudget.MAX_SMALL_BYTES;
     }
 
-    /** Returns whether the whole length is reserved. Within its model's share, later large bodies leave room for it. */
-    boolean tryReserveWhole() {
+    /** Returns whether the whole length is reserved. Within its model's share, later large bodies leave space for it. */
+    boolean tryReserveFullLength() {
         if (!claim.isGranted() && (permit == null || permit.tryAcquire()) && claim.tryGrant(reservedBytes)) {
             reservedBytes = Math.max(reservedBytes, claim.getReservationBytes());
         }

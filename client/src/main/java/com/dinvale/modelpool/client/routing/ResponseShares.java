@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 
 /**
- * Divides the room for large responses among the models, so that one model's unread results do not delay another's. As at a
+ * Divides the space for large responses among the models, so that one model's unread results do not delay another's. As at a
  * gateway, a model may hold twice what all leave free. One response, or {@code minShareBytes}, is always allowed. Thread-safe.
  */
 final class ResponseShares {
@@ -33,7 +33,7 @@ final class ResponseShares {
 
         /**
          * @param limitBytes what all models share
-         * @param ordered whether it leaves room for the model's oldest ordered permit that waits
+         * @param ordered whether it leaves space for the model's oldest ordered permit that waits
          */
         Permit(String modelName, long byteCount, long limitBytes, boolean ordered) {
             this.limitBytes = limitBytes;

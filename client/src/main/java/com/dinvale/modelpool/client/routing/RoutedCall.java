@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One call with its attempts, and the single transition that ends it. Confined to the event loop of its lane. */
+/** One call with its attempts, and the single transition that ends it. Confined to the event loop of its shard. */
 final class RoutedCall {
     private static final Thresholds THRESHOLDS = Thresholds.DEFAULT;
     private static final Set<String> INTERMEDIARY_STATUSES = Set.of("502", "503", "504");
@@ -28,7 +28,7 @@ final class RoutedCall {
             EnumSet.of(Reason.NO_CAPACITY, Reason.QUOTA_EXCEEDED, Reason.DEADLINE);
     private static final long MIN_REPORTED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** What the calls of a lane share. */
+    /** What the calls of a shard share. */
     record Context(
             EventLoop loop,
             PauseAwareClock clock,
@@ -294,7 +294,7 @@ final class RoutedCall {
         model.recordOutcome(request, /* overloaded= */ reason == Reason.DEADLINE);
         cancel();
         if (request.isInference()) {
-            context.counters().ownReplies.increment();
+            context.counters().localReplies.increment();
         }
         listener.onFailure(
                 lastFailure != null && !possiblyExecuted

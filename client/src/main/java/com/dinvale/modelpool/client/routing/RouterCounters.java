@@ -9,7 +9,7 @@ public final class RouterCounters {
     /** Attempts for a request that another gateway may have admitted. */
     public final LongAdder duplicates = new LongAdder();
     /** Calls that ended without a reply from a gateway. */
-    public final LongAdder ownReplies = new LongAdder();
+    public final LongAdder localReplies = new LongAdder();
 
     /** The bodies of the attempts. */
     public final LongAdder requestBytes = new LongAdder();

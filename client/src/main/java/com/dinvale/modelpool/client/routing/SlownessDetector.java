@@ -12,7 +12,7 @@ import java.util.Map;
  * one of its series at another gateway, and a cumulative sum (CUSUM) collects the differences. Between equal gateways
  * these cancel out whatever their distribution, so neither a slow model nor an overload of the pool counts against one.
  *
- * <p>A gateway that is found slow is avoided. After a pause it is on trial: it gets one call at a time, until those have
+ * <p>A gateway that is found slow is avoided. After a pause it is probed: it gets one call at a time, until those have
  * either cleared it or begun another pause.
  *
  * <p>A caller with a zone sends few calls to the other zones. Each of those is the reference for only one local call,
@@ -29,7 +29,7 @@ final class SlownessDetector {
         long lastSlowNanos;
         long pauseNanos;
         /** While it is avoided: when it may get its next call. */
-        long nextTrialNanos;
+        long nextProbeNanos;
         /** When its last avoidance ended. */
         long returnNanos;
 
@@ -70,23 +70,23 @@ final class SlownessDetector {
         rotation.remove(evidenceByGateway.remove(gateway));
     }
 
-    /** Also true during a trial. */
+    /** Also true while it is probed. */
     boolean isAvoided(Address gateway) {
         Evidence evidence = evidenceByGateway.get(gateway);
         return evidence != null && evidence.avoided;
     }
 
-    /** Whether {@code gateway} is not avoided, or is due for the next call of its trial. */
+    /** Whether {@code gateway} is not avoided, or is due for the next call of its probe. */
     boolean acceptsCall(Address gateway, long nowNanos) {
         Evidence evidence = evidenceByGateway.get(gateway);
-        return evidence == null || !evidence.avoided || nowNanos - evidence.nextTrialNanos >= 0;
+        return evidence == null || !evidence.avoided || nowNanos - evidence.nextProbeNanos >= 0;
     }
 
-    /** A trial continues with the call's sample, or after a timeout, because a refused call gives none. */
+    /** A probe continues with the call's sample, or after a timeout, because a refused call gives none. */
     void recordSelection(Address gateway, long nowNanos) {
         Evidence evidence = evidenceByGateway.get(gateway);
         if (evidence != null && evidence.avoided && !evidence.isPaused(nowNanos)) {
-            evidence.nextTrialNanos = nowNanos + THRESHOLDS.maxSilenceNanos();
+            evidence.nextProbeNanos = nowNanos + THRESHOLDS.maxSilenceNanos();
         }
     }
 
@@ -128,7 +128,7 @@ final class SlownessDetector {
         } else if (evidence.avoided && evidence.units <= THRESHOLDS.maxSampleUnits()) {
             evidence.endAvoidance(nowNanos);
         } else {
-            evidence.nextTrialNanos = nowNanos;
+            evidence.nextProbeNanos = nowNanos;
         }
     }
 
@@ -170,7 +170,7 @@ final class SlownessDetector {
     }
 
     /**
-     * Begins a pause. A failed trial costs a call or two, so it lengthens the pause only for a caller with few calls. A relapse
+     * Begins a pause. A failed probe costs a call or two, so it lengthens the pause only for a caller with few calls. A relapse
      * costs every call in flight, and doubles it. At most half of the gateways are avoided: those with the newest evidence.
      */
     private void avoidGateway(Evidence evidence, long nowNanos) {
@@ -185,8 +185,8 @@ final class SlownessDetector {
         }
         evidence.avoided = true;
         evidence.lastSlowNanos = nowNanos;
-        evidence.nextTrialNanos = nowNanos + evidence.pauseNanos;
-        // One very slow call ends the trial.
+        evidence.nextProbeNanos = nowNanos + evidence.pauseNanos;
+        // One very slow call ends the probe.
         evidence.units = THRESHOLDS.slowUnits() - (THRESHOLDS.maxSampleUnits() - THRESHOLDS.toleratedUnits());
         rotation.stream()
                 .filter(other -> other.avoided)

@@ -17,14 +17,14 @@ import java.time.Duration;
  * @param closeAfterNanos the silence after which a connection is replaced, because TCP may be in a long backoff
  * @param maxAttempts the most attempts of one call
  * @param minUnitNanos the least latency difference that counts as one unit of evidence for slowness; half of it is
- *     tolerated for good, which covers the distance between zones
+ *     tolerated permanently, which covers the distance between zones
  * @param minUnitShare the same as a share of the other gateway's latency
  * @param maxSampleUnits the most evidence from one sample, so that single slow requests prove nothing
  * @param toleratedUnits subtracted from each sample, so that the evidence against an equal gateway stays near zero
  * @param slowUnits the evidence at which a gateway is avoided
- * @param minAvoidanceNanos the pause before a slow gateway's trial; doubled whenever it is slow again soon after passing one
+ * @param minAvoidanceNanos the pause before a slow gateway's probe; doubled whenever it is slow again soon after passing one
  * @param minAvoidedCalls a caller with few calls avoids a gateway until it would have sent it this many, because each
- *     failed trial costs a slow call
+ *     failed probe costs a slow call
  * @param maxFirstAvoidanceNanos the limit of that extension
  * @param maxAvoidanceFactor the limit of the doubling
  * @param referenceInterval a caller with a zone sends one in this many calls to another zone, to compare latencies

@@ -18,28 +18,28 @@ class ResponseSharesTest {
     /** Returns the responses that got their buffers. One more keeps waiting. */
     private List<ResponseBuffer> fillBuffers(String modelName, int mebibytes) {
         return Stream.generate(() -> createResponse(modelName, mebibytes))
-                .takeWhile(ResponseBuffer::tryReserveWhole)
+                .takeWhile(ResponseBuffer::tryReserveFullLength)
                 .toList();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 8, 40, 80})
-    void unreadResultsLeaveRoomForAnotherModel(int mebibytes) {
+    void unreadResultsLeaveCapacityForAnotherModel(int mebibytes) {
         assertThat(fillBuffers("archive", mebibytes)).isNotEmpty();
-        assertThat(createResponse("invoice", 56).tryReserveWhole()).isTrue();
+        assertThat(createResponse("invoice", 56).tryReserveFullLength()).isTrue();
     }
 
     @Test
-    void unreadLargeResultsLeaveRoomForTheModelsMediumOnes() {
+    void unreadLargeResultsLeaveCapacityForTheModelsMediumOnes() {
         fillBuffers("archive", 32);
-        assertThat(createResponse("archive", 1).tryReserveWhole()).isTrue();
+        assertThat(createResponse("archive", 1).tryReserveFullLength()).isTrue();
     }
 
     @Test
     void mediumResultsPassAlthoughTheirModelsExceedTheirSharesForLargeOnes() {
         List<String> modelNames = List.of("archive", "archive", "invoice");
-        assertThat(modelNames).allMatch(name -> createResponse(name, 58).tryReserveWhole());
-        assertThat(modelNames).allMatch(name -> createResponse(name, 1).tryReserveWhole());
+        assertThat(modelNames).allMatch(name -> createResponse(name, 58).tryReserveFullLength());
+        assertThat(modelNames).allMatch(name -> createResponse(name, 1).tryReserveFullLength());
     }
 
     @Test
@@ -47,17 +47,17 @@ class ResponseSharesTest {
         ResponseBuffer first = createResponse("archive", 60);
         ResponseBuffer larger = createResponse("archive", 80);
         ResponseBuffer smaller = createResponse("archive", 10);
-        assertThat(Stream.of(first, larger, smaller).map(ResponseBuffer::tryReserveWhole))
+        assertThat(Stream.of(first, larger, smaller).map(ResponseBuffer::tryReserveFullLength))
                 .containsExactly(true, false, false);
         first.release();
-        assertThat(List.of(smaller, larger)).allMatch(ResponseBuffer::tryReserveWhole);
+        assertThat(List.of(smaller, larger)).allMatch(ResponseBuffer::tryReserveFullLength);
     }
 
     @Test
     void releasedResponsesReturnTheWholeShare() {
         List<ResponseBuffer> responses =
                 Stream.generate(() -> createResponse("archive", 8)).limit(30).toList();
-        assertThat(responses).filteredOn(ResponseBuffer::tryReserveWhole).hasSize(16);
+        assertThat(responses).filteredOn(ResponseBuffer::tryReserveFullLength).hasSize(16);
         responses.forEach(ResponseBuffer::release);
         assertThat(fillBuffers("archive", 8)).hasSize(16);
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates log entries. */
 public final class Commands {
-    /** A backup, which is base64, must fit one link message, with room for what revocations and the leader's own changes add. */
+    /** A backup, which is base64, must fit one link message, with space for what revocations and the leader's own changes add. */
     static final int MAX_POLICY_BYTES = 96 << 20;
 
     private static final int MAX_HISTORY_LINES = 20;

@@ -208,7 +208,7 @@ public final class EpochOperations {
         return suspended;
     }
 
-    /** Includes those with an empty disk, which could otherwise start as fresh members. */
+    /** Includes those with an empty disk, which could otherwise start as members that have never joined. */
     private List<CompletableFuture<ByteString>> callOthers(Map<String, MemberStatus> statuses, PeerRequest.Kind kind) {
         return statuses.values().stream()
                 .filter(status -> (status.hasGroup() || RecoveryRule.hasUsableStorage(status))

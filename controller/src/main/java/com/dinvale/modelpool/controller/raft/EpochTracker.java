@@ -147,7 +147,7 @@ final class EpochTracker {
         for (MemberStatus status : answers) {
             if (!RecoveryRule.holdsGroup(status, group)
                     && RecoveryRule.hasUsableStorage(status)
-                    && (answers.size() == group.getMembersCount() || RecoveryRule.isFresh(status, group))) {
+                    && (answers.size() == group.getMembersCount() || RecoveryRule.hasNeverJoinedGroup(status, group))) {
                 Futures.awaitResult(network.sendCall(
                         status.getId(),
                         PeerRequest.newBuilder()

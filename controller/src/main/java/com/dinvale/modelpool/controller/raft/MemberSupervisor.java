@@ -404,7 +404,7 @@ public final class MemberSupervisor implements AutoCloseable {
     public MemberStatus getStatus() {
         // Read first, so that a status without it has the restore's epoch.
         boolean restoreActive = restoring;
-        // Read before the state, so that a member that is starting is either fresh or running.
+        // Read before the state, so that a member that is starting has either never joined or is running.
         long token = startToken;
         State current = state;
         MemberStatus stored = storage.getStatus();
@@ -423,7 +423,8 @@ public final class MemberSupervisor implements AutoCloseable {
         }
         String storageFailure = storage.reportFailure(identityCheck.getLastingFailure());
         if (!storageFailure.isEmpty()) {
-            // The others start without a member that reports storageFailure only if its startToken is not fresh.
+            // The others start without a member that reports storageFailure only if its startToken shows that it has
+            // joined the group.
             startToken = drawStartToken();
         }
         epochTracker.describeEpoch(status);

@@ -149,7 +149,7 @@ final class PolicyStateMachine extends BaseStateMachine {
         return applying;
     }
 
-    /** Returns whether a snapshot has been received whole, and Ratis has not yet finished loading it. */
+    /** Returns whether a snapshot has been received in full, and Ratis has not yet finished loading it. */
     boolean isReloading() {
         return reloading;
     }

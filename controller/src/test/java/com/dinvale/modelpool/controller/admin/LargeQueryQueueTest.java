@@ -40,7 +40,7 @@ class LargeQueryQueueTest {
     }
 
     @Test
-    void callersShareFreshRepliesInABoundedShareOfTheTime() {
+    void callersShareCurrentRepliesInABoundedShareOfTheTime() {
         IntStream.range(0, 100).forEach(_ -> pollForever("status", 100));
         scheduler.advanceBy(10_000 * MILLISECOND);
         assertThat(queryCount).isBetween(35, 55);

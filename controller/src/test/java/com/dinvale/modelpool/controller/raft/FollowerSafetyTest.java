@@ -50,7 +50,7 @@ class FollowerSafetyTest {
 
     @Test
     void followerConfirmsNothingInATermThatItHasNotStored() throws IOException {
-        Files.createDirectories(follower.groupDirectory.resolve("current/raft-meta.tmp/obstacle"));
+        Files.createDirectories(follower.groupDirectory.resolve("current/raft-meta.tmp/entry"));
 
         assertThat(appendInSecondTerm()).isFalse();
         assertThat(appendInSecondTerm()).as("the repeated append").isFalse();

@@ -168,7 +168,7 @@ final class ModelDescriber {
         } else if (missingWorker != null) {
             blocked = true;
             reason = missingWorker;
-        } else if (!rollout.isOnTrial()
+        } else if (!rollout.isInCanaryStage()
                 && state.countReplicas(model, Replica::isServing) == 0
                 && model.isFailingToLoad(nowNanos)
                 && failure != null) {

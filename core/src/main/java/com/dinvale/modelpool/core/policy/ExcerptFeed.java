@@ -40,14 +40,14 @@ public final class ExcerptFeed {
     /** The policy that the worker has once the excerpts in flight have arrived; null if that is not certain. */
     private @Nullable PolicySnapshot base;
 
-    /** Without {@code sendsDifferences}, every excerpt is whole. */
+    /** Without {@code sendsDifferences}, every excerpt is complete. */
     public ExcerptFeed(boolean sendsDifferences) {
         this.sendsDifferences = sendsDifferences;
     }
 
     public void recordReport(WorkerReport report) {
         reported = true;
-        if (report.getNeedsWholeExcerpt()) {
+        if (report.getNeedsFullExcerpt()) {
             base = null;
             sentRevision = 0;
         }

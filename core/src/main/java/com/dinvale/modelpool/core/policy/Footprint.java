@@ -20,7 +20,7 @@ public record Footprint(long memoryBytes, int processCount, int sharedCount) {
                 memoryBytes - other.memoryBytes, processCount - other.processCount, sharedCount - other.sharedCount);
     }
 
-    /** Returns by how much this exceeds the limits of {@code spec}; a value is negative where there is room. */
+    /** Returns by how much this exceeds the limits of {@code spec}; a value is negative where there is capacity. */
     public Footprint subtractLimits(WorkerSpec spec) {
         return minus(new Footprint(spec.getMemoryBytes(), spec.getMaxModels(), spec.getMaxSharedReplicas()));
     }

@@ -6,7 +6,7 @@ import com.dinvale.modelpool.api.proto.QuotaEntry;
 
 /**
  * While a part of a critical quota is unreachable, limits the gateways that still reach each other to its rate together.
- * Each charges the others' admissions to a bucket of its own. They arrive late and in batches, for which that bucket has room.
+ * Each charges the others' admissions to a bucket of its own. They arrive late and in batches, for which that bucket has capacity.
  */
 final class GroupCeiling {
     private final PeerGroup peers;

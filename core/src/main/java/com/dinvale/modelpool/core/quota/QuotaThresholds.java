@@ -15,7 +15,7 @@ package com.dinvale.modelpool.core.quota;
  * @param demandWindowNanos a peak of demand is remembered for one to two of these, and an unused aggregate for two
  * @param shortFraction a bucket that lacks this fraction of its capacity needs more shares, or has no token to spare
  * @param noiseTokens Poisson traffic far below the rate often takes this many tokens in a row
- * @param minKeptTokens a smaller bucket overflows by chance even in an overload, so it is lent whole
+ * @param minKeptTokens a smaller bucket overflows by chance even in an overload, so it is lent in full
  * @param maxGapIntervals a gap of this many mean intervals ends a burst; Poisson traffic has one in 20,000 requests
  * @param headroomFactor covers the clients of a failed gateway, which move to the others
  * @param backoffFraction of {@code burst / rate}: how long a refused gateway refuses without asking again

@@ -1,7 +1,7 @@
 package com.dinvale.modelpool.core.quota;
 
 /**
- * Unspent tokens that a bucket has lost with a part of its share, and may use when it has room again.
+ * Unspent tokens that a bucket has lost with a part of its share, and may use when it has capacity again.
  *
  * <p>Other gateways may fill the lost capacity meanwhile, but together no faster than the quota's rate. The surplus
  * decreases at that rate, so all tokens of the pool, the surplus included, never exceed the burst.

@@ -83,7 +83,7 @@ final class TokenBorrower {
         return reserveFraction * RESERVE_TOLERANCE <= grantedReserve && takeToken(nowNanos);
     }
 
-    /** Spare tokens accrue in the aggregator's bucket meanwhile, and leave it room. */
+    /** Spare tokens accrue in the aggregator's bucket meanwhile, and leave it capacity. */
     private long getSpareIntervalNanos() {
         return Math.max(getIntervalNanos(), Math.min(THRESHOLDS.tickNanos(), (long)
                 (THRESHOLDS.backoffFraction() * share.getRefillNanos())));

@@ -15,7 +15,7 @@ import java.util.Map;
 public record FailureStop(MemberStatus stopped, long flushedIndex, Map<String, MemberStatus> others) {
 
     /**
-     * Returns the witnesses, if they have kept running and the log of {@code self} is whole; otherwise none. A log entry of
+     * Returns the witnesses, if they have kept running and the log of {@code self} is complete; otherwise none. A log entry of
      * the last term shows that its election has ended, so that the vote does not matter.
      */
     public List<String> findWitnesses(MemberStatus self, Map<String, MemberStatus> statuses) {

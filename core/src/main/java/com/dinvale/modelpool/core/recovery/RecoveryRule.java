@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The list of members is itself on that disk, and may be of an earlier epoch. So the second way also needs an answer
  * from every configured peer, unless a running process has just seen the epoch being created.
  *
- * <p>A process that is older than its group, and has not run in it, has forgotten nothing. Such a <em>fresh</em> member
- * starts without the absent ones, like one that resumes from a pause. So the second way waits until no member is fresh.
+ * <p>A process that is older than its group, and has not run in it, has forgotten nothing. Such a member has <em>never joined</em>, and
+ * starts without the absent ones, like one that resumes from a pause. So the second way waits until every member has joined.
  *
  * <p>A member that cannot use its disk is passed over, unless its log is known to be newer than all others.
  *
@@ -86,7 +86,7 @@ public final class RecoveryRule {
     }
 
     /** Returns whether no process with the id of {@code status} can have run in {@code group}. Once false, it stays so. */
-    public static boolean isFresh(MemberStatus status, RaftGroupSpec group) {
+    public static boolean hasNeverJoinedGroup(MemberStatus status, RaftGroupSpec group) {
         return group.getStartTokensList().contains(status.getStartToken());
     }
 
@@ -165,11 +165,11 @@ public final class RecoveryRule {
             return new Decision(
                     Action.START_AFTER_BARRIER, "waiting for the running members to commit a barrier entry");
         }
-        List<String> freshIds = answers.stream()
-                .filter(status -> isFresh(status, group))
+        List<String> neverJoinedIds = answers.stream()
+                .filter(status -> hasNeverJoinedGroup(status, group))
                 .map(MemberStatus::getId)
                 .toList();
-        if (freshIds.contains(selfId) && (hasGroupRun(group, statuses) || isStoredByAnswers(group, answers))) {
+        if (neverJoinedIds.contains(selfId) && (hasGroupRun(group, statuses) || isStoredByAnswers(group, answers))) {
             return new Decision(Action.START, "it has been up since before epoch " + group.getEpoch());
         }
         if (answers.stream().anyMatch(MemberStatus::getForeign)) {
@@ -198,8 +198,8 @@ public final class RecoveryRule {
                             + describeFailures(statuses.values()));
         }
         Decision decision = decideFirstStart(selfId, group, answers, statuses);
-        return decision.action() == Action.START && !freshIds.isEmpty()
-                ? new Decision(Action.WAIT, "waiting for " + freshIds + " to start epoch " + group.getEpoch())
+        return decision.action() == Action.START && !neverJoinedIds.isEmpty()
+                ? new Decision(Action.WAIT, "waiting for " + neverJoinedIds + " to start epoch " + group.getEpoch())
                 : decision;
     }
 

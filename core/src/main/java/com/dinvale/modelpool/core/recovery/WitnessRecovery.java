@@ -273,7 +273,7 @@ public record WitnessRecovery(Phase phase, EpochPromise proposal, long startNano
     }
 
     /**
-     * Keeps every member, so that the absent ones rejoin by themselves. Those that have promised are fresh, and start at
+     * Keeps every member, so that the absent ones rejoin by themselves. Those that have promised count as never joined, and start at
      * once. The epoch supersedes all earlier revisions: one that the log lacks can no longer be acknowledged.
      */
     private GroupOrigin createOrigin(RaftGroupSpec logGroup, ControllerState state, Observation observation) {

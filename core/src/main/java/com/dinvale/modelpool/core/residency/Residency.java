@@ -382,7 +382,7 @@ final class Residency<P> {
             // A shared replica may overtake one that waits for a process, but not take its memory.
             if ((blocked && (!replica.isShared() || spec.getMaxArtifactBytes() > 0))
                     || waitsForCache(replica)
-                    || !hasRoomForInstance(replica, awaitedBytes)) {
+                    || !hasCapacityForInstance(replica, awaitedBytes)) {
                 blocked = true;
                 awaitedBytes += replica.memoryBytes;
             } else {
@@ -400,7 +400,7 @@ final class Residency<P> {
             if (!replica.needsReload()) {
                 continue;
             }
-            if (!blocked && !terminating && hasRoomForInstance(replica, 0) && assigned.fitsWithin(spec)) {
+            if (!blocked && !terminating && hasCapacityForInstance(replica, 0) && assigned.fitsWithin(spec)) {
                 replica.instance.startReload();
                 replica.recordChange();
             } else if (replica.instance.isInWrongProcess()) {
@@ -422,7 +422,7 @@ final class Residency<P> {
     }
 
     /** Returns whether a further instance of {@code replica} leaves {@code awaitedBytes} of the worker's memory. */
-    private boolean hasRoomForInstance(Replica replica, long awaitedBytes) {
+    private boolean hasCapacityForInstance(Replica replica, long awaitedBytes) {
         return reserved.plus(Footprint.ofReplica(replica.memoryBytes + awaitedBytes, replica.isShared()))
                 .fitsWithin(spec);
     }
@@ -648,7 +648,7 @@ final class Residency<P> {
                 status.setPeakMemoryBytes(peakMemoryBytes == 0 ? 0 : Math.max(peakMemoryBytes, artifact.getSizeBytes()))
                         .setReloadBlocked(instance.hasOtherThreadCount()
                                 && needsReload()
-                                && !hasRoomForInstance(this, 0)
+                                && !hasCapacityForInstance(this, 0)
                                 && outdated.stream().noneMatch(other -> other.instance.isReloading()))
                         .setQuarantined(quarantined)
                         .setStarting(state == ReplicaState.FETCHING && !processRunning && !isShared());

@@ -57,7 +57,7 @@ public final class WorkerCore<P> {
 
     private boolean leaderReadsDeltas;
     private boolean shortOfCpu;
-    private boolean needsWholeExcerpt;
+    private boolean needsFullExcerpt;
     private long assignmentRevision;
     private long assignmentTerm;
     private long assignmentSequence;
@@ -137,15 +137,14 @@ public final class WorkerCore<P> {
     public void applyPolicyExcerpt(PolicyExcerpt excerpt) {
         PolicySnapshot previous = policy;
         policy = policy.applyExcerpt(excerpt, residency.getModels());
-        boolean neededWholeExcerpt = needsWholeExcerpt;
-        needsWholeExcerpt =
-                excerpt.getBaseRevision() != 0 && excerpt.getPolicy().getRevision() > policy.getRevision();
+        boolean neededFullExcerpt = needsFullExcerpt;
+        needsFullExcerpt = excerpt.getBaseRevision() != 0 && excerpt.getPolicy().getRevision() > policy.getRevision();
         if (policy.getRevision() != previous.getRevision()) {
             policy.compareModels(previous).listNames().forEach(model -> residency.applyPolicyTo(model, policy));
             prefetches.applyPolicy(policy, excerpt.getAbsentModelsList());
             publishChanges();
             leader.onPolicyApplied();
-        } else if (needsWholeExcerpt != neededWholeExcerpt) {
+        } else if (needsFullExcerpt != neededFullExcerpt) {
             publishChanges();
         }
     }
@@ -236,7 +235,7 @@ public final class WorkerCore<P> {
                 .setAssignmentTerm(assignmentTerm)
                 .setAssignmentSequence(assignmentSequence)
                 .setShortOfCpu(shortOfCpu)
-                .setNeedsWholeExcerpt(needsWholeExcerpt)
+                .setNeedsFullExcerpt(needsFullExcerpt)
                 .setHasSpareProcess(host.hasSpareProcess())
                 .setTerminating(residency.isTerminating())
                 .build();

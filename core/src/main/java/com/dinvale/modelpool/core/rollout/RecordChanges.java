@@ -144,10 +144,10 @@ public final class RecordChanges {
                 serving.contains(settled) ? settled : lastProven != null ? lastProven.getVersion() : NO_VERSION;
         ReplicaVersion stable =
                 earlier.equals(version) || (proven && (undo || serving.isEmpty())) ? NO_VERSION : earlier;
-        // After a revocation of all that served, there is nothing beside which a trial could run.
-        boolean trial = !stable.equals(NO_VERSION) && !serving.isEmpty() && !serving.contains(version);
+        // After a revocation of all that served, there is nothing beside which a canary stage could run.
+        boolean needsCanaryStage = !stable.equals(NO_VERSION) && !serving.isEmpty() && !serving.contains(version);
         RolloutRecord.Builder next = retainProven(before, undone.negate())
-                .setActive(createProgress(version, trial ? Stage.UNCHECKED : Stage.ROLLING))
+                .setActive(createProgress(version, needsCanaryStage ? Stage.UNCHECKED : Stage.ROLLING))
                 .setUndone(undo || (proven && stable.equals(NO_VERSION)))
                 .setPreviousHalted(
                         sameDigest

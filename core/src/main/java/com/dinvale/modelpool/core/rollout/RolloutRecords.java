@@ -108,10 +108,10 @@ public final class RolloutRecords {
         return policy.getApprovedCount() > 1 || policy.hasPreviousVersion() || policy.hasRollout();
     }
 
-    /** Returns whether the active version has yet to pass its trial beside the stable one. */
-    public static boolean isOnTrial(RolloutRecord record) {
+    /** Returns whether the active version has yet to pass its canary stage beside the stable one. */
+    public static boolean isInCanaryStage(RolloutRecord record) {
         Stage stage = record.getActive().getStage();
-        return stage == Stage.UNCHECKED || stage == Stage.TRIAL;
+        return stage == Stage.UNCHECKED || stage == Stage.CANARY;
     }
 
     /** Returns the versions that may answer any request and count toward the reserve, the stable one first. */
@@ -140,10 +140,10 @@ public final class RolloutRecords {
         ModelRouting.Builder routing =
                 ModelRouting.newBuilder().setModel(policy.getName()).addAllServing(listServing(record));
         if (record.hasStable()
-                && (stage == Stage.TRIAL || routing.getServingList().contains(active))) {
+                && (stage == Stage.CANARY || routing.getServingList().contains(active))) {
             routing.setCandidate(active);
         }
-        if (record.getCanary().getStage() == Stage.TRIAL) {
+        if (record.getCanary().getStage() == Stage.CANARY) {
             routing.setCanary(record.getCanary().getVersion());
         }
         return stage == Stage.HALTED ? routing.setStoppedDigest(active.getDigest()) : routing;
@@ -189,7 +189,7 @@ public final class RolloutRecords {
         if (target != null) {
             return target.getVersion().getDigest();
         }
-        // A previous digest that is not known to have served gets a trial, like any new one.
+        // A previous digest that is not known to have served gets a canary stage, like any new one.
         return record.getUndone()
                 ? policy.getActiveDigest()
                 : record.getPreviousHalted() ? "" : policy.getPreviousDigest();

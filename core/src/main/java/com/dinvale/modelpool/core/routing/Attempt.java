@@ -15,7 +15,7 @@ import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
 import com.dinvale.modelpool.core.routing.health.DigestProfile;
-import com.dinvale.modelpool.core.routing.health.Pace;
+import com.dinvale.modelpool.core.routing.health.LatencyClass;
 import com.dinvale.modelpool.core.routing.overload.MachineLimiter;
 import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.selection.SlotReport;
@@ -66,10 +66,10 @@ final class Attempt<P> {
     private boolean unconfirmed;
 
     /** Whether the attempt has less time than the mean execution. */
-    private boolean trial;
+    private boolean admissionProbe;
 
     private boolean cancelled;
-    private boolean paceRecorded;
+    private boolean latencyClassRecorded;
     private long stopNanos;
 
     /** The size of the result that the worker holds until it gets a credit, and since when; 0 for none. */
@@ -149,7 +149,7 @@ final class Attempt<P> {
         route.replicas.onAttemptSent(target, call.criteria, sentNanos);
         route.statistics.recordAttempt(AttemptEvent.SENT);
         stopNanos = deadlineNanos;
-        trial = model.getExecutionNanos() > deadlineNanos - sentNanos;
+        admissionProbe = model.getExecutionNanos() > deadlineNanos - sentNanos;
         if (unproven && route.hedging && route.replicas.hasAlternative(replica, call.criteria)) {
             unprovenTimer = model.gateway.scheduler.schedule(computeRepeatDelayNanos(deadlineNanos - sentNanos), () -> {
                 if (isPending() && heldResultBytes == 0) {
@@ -338,14 +338,17 @@ final class Attempt<P> {
             reportExecution(progress.getRunNanos(), progress.getCpuNanos());
         } else if (progress != null && progress.getRunNanos() > Math.max(meanNanos / 2, 2 * computedNanos)) {
             // With a constant service time, the first probe precedes the lateness.
-            peers.recordReport(replica.workerId, Pace.STALLED, model.gateway.scheduler.getNanos());
+            peers.recordReport(replica.workerId, LatencyClass.STALLED, model.gateway.scheduler.getNanos());
         }
         stalled &= progress == null || !arePeersStalled();
         int batchSize = progress == null ? 1 : Math.max(1, progress.getBatchSize());
         if (progress != null
                 && representsBatch(batchSize)
                 && progress.getRunNanos() > (stalled ? 0 : peers.getLateNanos())) {
-            recordPace(stalled ? Pace.STALLED : peers.classifyPace(progress.getRunNanos(), progress.getCpuNanos()));
+            recordLatencyClass(
+                    stalled
+                            ? LatencyClass.STALLED
+                            : peers.classifyLatency(progress.getRunNanos(), progress.getCpuNanos()));
         }
         if (stalled) {
             if (progress != null && progress.getWaiting()) {
@@ -388,7 +391,7 @@ final class Attempt<P> {
     private void reportExecution(long runNanos, long cpuNanos) {
         DigestProfile peers = replica.health.peers;
         peers.recordReport(
-                replica.workerId, peers.classifyPace(runNanos, cpuNanos), model.gateway.scheduler.getNanos());
+                replica.workerId, peers.classifyLatency(runNanos, cpuNanos), model.gateway.scheduler.getNanos());
     }
 
     /** Where the executions lack CPU time, so do the replies. */
@@ -403,7 +406,7 @@ final class Attempt<P> {
     private void onSilence() {
         // A paused worker must not hold the permits of its whole machine.
         permit.release();
-        recordPace(Pace.STALLED);
+        recordLatencyClass(LatencyClass.STALLED);
         replica.health.markSuspect();
         awaitCrashReport();
     }
@@ -424,10 +427,10 @@ final class Attempt<P> {
         call.onAttemptOverdue();
     }
 
-    private void recordPace(Pace pace) {
-        if (!paceRecorded && !(pace == Pace.STALLED && arePeersStalled())) {
-            paceRecorded = true;
-            replica.health.recordPace(pace);
+    private void recordLatencyClass(LatencyClass latencyClass) {
+        if (!latencyClassRecorded && !(latencyClass == LatencyClass.STALLED && arePeersStalled())) {
+            latencyClassRecorded = true;
+            replica.health.recordLatencyClass(latencyClass);
         }
     }
 
@@ -456,12 +459,12 @@ final class Attempt<P> {
         if (refused.getRunNanos() == 0) {
             permit.refundReserve();
         }
-        if (trial && refused.getRunNanos() > 0) {
-            call.queue.admission.recordTrialTimeout(nowNanos);
+        if (admissionProbe && refused.getRunNanos() > 0) {
+            call.queue.admission.recordProbeTimeout(nowNanos);
         }
         // A caller's timeout below the mean execution is not the version's fault.
         boolean expectedTimeout =
-                trial && model.getExecutionNanos() < model.getPolicy().getDeadlineNanos();
+                admissionProbe && model.getExecutionNanos() < model.getPolicy().getDeadlineNanos();
         if (hasTimedOut(refused, nowNanos) && !expectedTimeout) {
             route.statistics.recordTimeout(replica.version);
         } else if (unproven && (running == null ? busy : 2 * refused.getRunNanos() < nowNanos - sentNanos)) {
@@ -502,7 +505,7 @@ final class Attempt<P> {
             if (sampled) {
                 double scale = model.getBatchScale(batchSize);
                 long cpuNanos = (long) ((double) completed.getCpuNanos() / scale);
-                recordPace(replica.health.peers.classifyPace(
+                recordLatencyClass(replica.health.peers.classifyLatency(
                         (long) ((double) (serviceNanos + completed.getPreemptedNanos()) / scale), cpuNanos));
                 reportExecution((long) ((double) serviceNanos / scale), cpuNanos);
             }
@@ -525,7 +528,7 @@ final class Attempt<P> {
                 route.statistics.recordUnusedResult(replica.version);
             }
             model.gateway.roundTrip.addSample(transitNanos);
-            call.queue.admission.recordMeasurement(trial && measured, nowNanos);
+            call.queue.admission.recordMeasurement(admissionProbe && measured, nowNanos);
         }
         if (completed.getStatus() == Completed.Status.OK || completed.getStatus() == Completed.Status.INVALID_INPUT) {
             call.onAttemptCompleted(this, completed, outputs);

@@ -229,7 +229,7 @@ final class ModelRoute<P> {
                 || replicas.hasReplica(digest)
                 || policy.getActiveDigest().isEmpty()
                 || (policy.hasMaxReplicas() && policy.getMaxReplicas() == 0)
-                || (!digest.isEmpty() && model.getRoles().findLoadObstacle(digest) != null)) {
+                || (!digest.isEmpty() && model.getRoles().findLoadRefusalReason(digest) != null)) {
             onEnded.accept(null);
             return;
         }
@@ -273,7 +273,7 @@ final class ModelRoute<P> {
         return !digest.equals(model.getPolicy().getActiveDigest())
                 && !digest.equals(model.getPolicy().getCanaryDigest())
                 && !replicas.hasReplica(digest)
-                && model.getRoles().findLoadObstacle(digest) != null;
+                && model.getRoles().findLoadRefusalReason(digest) != null;
     }
 
     /** The request takes no token and is no demand, because no replica that the leader may load could serve it. */
@@ -281,7 +281,7 @@ final class ModelRoute<P> {
         statistics.recordUnservableRequest();
         return refusals.createOverload(
                 Reason.NO_CAPACITY,
-                "has no replica of " + digest + "; " + model.getRoles().findLoadObstacle(digest),
+                "has no replica of " + digest + "; " + model.getRoles().findLoadRefusalReason(digest),
                 THRESHOLDS.recheckNanos());
     }
 
@@ -295,11 +295,12 @@ final class ModelRoute<P> {
     private void failCallsWithoutLoad() {
         for (Call<P> call : listWaitingCalls()) {
             String digest = call.criteria.digest;
-            String obstacle = digest.isEmpty() || replicas.hasReplica(digest)
+            String refusalReason = digest.isEmpty() || replicas.hasReplica(digest)
                     ? null
-                    : model.getRoles().findLoadObstacle(digest);
-            if (obstacle != null) {
-                call.onLoadBlocked(BlockedModel.Cause.NO_CAPACITY, "has no replica of " + digest + "; " + obstacle);
+                    : model.getRoles().findLoadRefusalReason(digest);
+            if (refusalReason != null) {
+                call.onLoadBlocked(
+                        BlockedModel.Cause.NO_CAPACITY, "has no replica of " + digest + "; " + refusalReason);
             }
         }
     }

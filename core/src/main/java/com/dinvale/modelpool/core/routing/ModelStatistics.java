@@ -221,7 +221,7 @@ public final class ModelStatistics {
         }
     }
 
-    /** The leader must also add replicas for a pipeline that only runs out of room for waiting requests. */
+    /** The leader must also add replicas for a pipeline that only runs out of capacity for waiting requests. */
     void recordCallCost(long nanos) {
         callCostNanos += (nanos - callCostNanos) / (callCostNanos == 0 ? 1 : MAX_SERVICE_SAMPLES);
     }

@@ -83,7 +83,7 @@ abstract class Attempt<P> {
         return batch == null ? 0 : batch.getProgressNanos();
     }
 
-    /** Returns whether the link on which the result would return has no room for it. */
+    /** Returns whether the link on which the result would return has no capacity for it. */
     abstract boolean isOutputBackedUp();
 
     /** The attempt has been handed to the model process, or is queued and expected to start in {@code waitNanos}. */

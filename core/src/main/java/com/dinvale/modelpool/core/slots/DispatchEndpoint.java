@@ -317,7 +317,7 @@ public final class DispatchEndpoint<P> {
             sentRevision = table.getPolicyRevision();
             if (output.carriesTables()) {
                 sendMessage(
-                        WorkerMessage.newBuilder().setReplicaTable(readsDeltas ? delta : table.createWholeTable()),
+                        WorkerMessage.newBuilder().setReplicaTable(readsDeltas ? delta : table.createFullTable()),
                         null);
             }
         }

@@ -85,7 +85,7 @@ final class PublishedTable {
                 .build();
     }
 
-    ReplicaTable createWholeTable() {
+    ReplicaTable createFullTable() {
         return header.toBuilder()
                 .addAllReplicas(listing.listAllReplicas())
                 .addAllRoutings(routingsByModel.values())

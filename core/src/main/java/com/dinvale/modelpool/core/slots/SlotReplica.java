@@ -102,7 +102,7 @@ public final class SlotReplica<P> {
         meanBatchSize += (batchSize - meanBatchSize) / sampleCount;
     }
 
-    /** Returns whether its own batches leave its process no room for another, whichever slots are idle. */
+    /** Returns whether its own batches leave its process no capacity for another, whichever slots are idle. */
     boolean isFull() {
         return !batches.isEmpty() && !executor.canStartBatch();
     }

@@ -48,7 +48,7 @@ final class Holders {
         /** The workers that bring the artifact into the zone. */
         final Set<Peer> importers = new LinkedHashSet<>();
 
-        final TrialSchedule trials = new TrialSchedule();
+        final ProbeSchedule probes = new ProbeSchedule();
     }
 
     Holders(String digest) {

@@ -2,18 +2,18 @@ package com.dinvale.modelpool.core.transfer;
 
 /**
  * Decides when a fetch tries a further source, and whether it keeps that one. No rate is slow by itself: the worker's own
- * link may be the limit, and only a trial tells. A source is kept only if it alone is several times faster than all earlier
+ * link may be the limit, and only a probe tells. A source is kept only if it alone is several times faster than all earlier
  * ones together, so two sources never replace each other in turn. journal/fetch-rerouting.md has the reasons.
  */
 public final class RateMonitor {
     /** How many times faster a source must be. */
     static final int REQUIRED_GAIN = 4;
     /** Covers a connection, a TLS handshake and a manifest. */
-    static final long TRIAL_NANOS = 1_500_000_000;
+    static final long PROBE_NANOS = 1_500_000_000;
 
-    private static final long MIN_TRIAL_NANOS = 500_000_000;
+    private static final long MIN_PROBE_NANOS = 500_000_000;
     /** Even against sources that send nothing, a manifest or a few packets prove too little. */
-    private static final long MIN_TRIAL_BYTES = 128 << 10;
+    private static final long MIN_PROBE_BYTES = 128 << 10;
 
     private static final long WINDOW_NANOS = 2_000_000_000;
     /** The sources of a prefetch yield to all other work, and no replica waits for it. */
@@ -33,16 +33,16 @@ public final class RateMonitor {
     private double bytesPerNano;
 
     private boolean slow;
-    private boolean inTrial;
+    private boolean probing;
     private int backoffWindows = 1;
     private int remainingBackoffWindows;
 
     /** What the fetch must do. */
     public enum Action {
         NONE,
-        REQUEST_TRIAL,
-        KEEP_TRIAL_SOURCE,
-        CLOSE_TRIAL_SOURCE
+        REQUEST_PROBE,
+        KEEP_PROBE_SOURCE,
+        CLOSE_PROBE_SOURCE
     }
 
     /** {@code capBytesPerSecond} is the worker's download cap; 0 means none. */
@@ -60,15 +60,15 @@ public final class RateMonitor {
     /**
      * Records a tick, and returns what the fetch must do.
      *
-     * @param receivedBytes since the previous call; during a trial, only those of the source on trial
+     * @param receivedBytes since the previous call; during a probe, only those of the probed source
      * @param waiting whether the fetch has waited for its sources, and not for the worker's own limits
      */
     public Action onTick(long tickNanos, long receivedBytes, boolean waiting, long remainingBytes) {
         elapsedNanos += tickNanos;
         waitingNanos += waiting ? tickNanos : 0;
         byteCount += receivedBytes;
-        if (inTrial) {
-            return evaluateTrial();
+        if (probing) {
+            return evaluateProbe();
         }
         if (elapsedNanos < windowNanos) {
             return Action.NONE;
@@ -80,21 +80,21 @@ public final class RateMonitor {
                 && remainingBytes > 2 * byteCount;
         remainingBackoffWindows = Math.max(0, remainingBackoffWindows - 1);
         resetWindow();
-        return slow ? Action.REQUEST_TRIAL : Action.NONE;
+        return slow ? Action.REQUEST_PROBE : Action.NONE;
     }
 
-    private Action evaluateTrial() {
-        if (elapsedNanos >= MIN_TRIAL_NANOS
-                && byteCount >= Math.max(MIN_TRIAL_BYTES, REQUIRED_GAIN * bytesPerNano * elapsedNanos)) {
-            inTrial = false;
+    private Action evaluateProbe() {
+        if (elapsedNanos >= MIN_PROBE_NANOS
+                && byteCount >= Math.max(MIN_PROBE_BYTES, REQUIRED_GAIN * bytesPerNano * elapsedNanos)) {
+            probing = false;
             resetWindow();
-            return Action.KEEP_TRIAL_SOURCE;
+            return Action.KEEP_PROBE_SOURCE;
         }
-        if (elapsedNanos < TRIAL_NANOS) {
+        if (elapsedNanos < PROBE_NANOS) {
             return Action.NONE;
         }
-        abortTrial();
-        return Action.CLOSE_TRIAL_SOURCE;
+        abortProbe();
+        return Action.CLOSE_PROBE_SOURCE;
     }
 
     /** Returns how long {@code sizeBytes} take at the rate of the last window. */
@@ -102,20 +102,20 @@ public final class RateMonitor {
         return (long) (sizeBytes / bytesPerNano);
     }
 
-    /** Returns false if the fetch no longer needs a trial, or is in one. */
-    public boolean startTrial() {
+    /** Returns false if the fetch no longer needs a probe, or is in one. */
+    public boolean startProbe() {
         if (!slow) {
             return false;
         }
         slow = false;
-        inTrial = true;
+        probing = true;
         resetWindow();
         return true;
     }
 
-    /** Ends a trial without a gain. Each such trial doubles the time until the next. */
-    public void abortTrial() {
-        inTrial = false;
+    /** Ends a probe without a gain. Each such probe doubles the time until the next. */
+    public void abortProbe() {
+        probing = false;
         remainingBackoffWindows = backoffWindows - 1;
         backoffWindows = Math.min(BACKOFF_FACTOR * backoffWindows, MAX_BACKOFF_WINDOWS);
         resetWindow();

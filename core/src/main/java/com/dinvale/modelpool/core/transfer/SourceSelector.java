@@ -149,7 +149,7 @@ final class SourceSelector {
         return swarm.members.findCheapest(uploadCost, SourceCost.UNAVAILABLE, this::isNewSource);
     }
 
-    /** Returns the unprotected peer with the fewest uploads; if {@code limited}, only one that has room for a leaf. */
+    /** Returns the unprotected peer with the fewest uploads; if {@code limited}, only one that has capacity for a leaf. */
     @Nullable
     Peer selectLeafSource(boolean limited) {
         // A reader announces each chunk from the store to one peer only, which must forward it.
@@ -174,14 +174,14 @@ final class SourceSelector {
                 uploadCost);
     }
 
-    /** Returns a random seed, of this zone or else of the others, that is in no trial and has had none with this fetch. */
+    /** Returns a random seed, of this zone or else of the others, that is in no probe and has had none with this fetch. */
     @Nullable
-    Peer drawTrialSeed(boolean remote) {
+    Peer drawProbeSeed(boolean remote) {
         return (remote ? streamOtherZones() : Stream.of(zone))
                 .flatMap(this::streamSpareSeeds)
                 .flatMap(this::drawPeers)
                 .filter(peer ->
-                        isNewSource(peer) && !peer.isInTrial(nowNanos) && !fetch.triedSources.contains(peer.address))
+                        isNewSource(peer) && !peer.isInProbe(nowNanos) && !fetch.triedSources.contains(peer.address))
                 .findFirst()
                 .orElse(null);
     }

@@ -15,14 +15,14 @@ final class TrackedFetch {
     final List<String> countedPeers = new ArrayList<>();
     /** The peers that have failed this fetch. */
     final Set<String> excludedPeers = new HashSet<>();
-    /** The sources that this fetch has had on trial; an empty string stands for the store. */
+    /** The sources that this fetch has probed; an empty string stands for the store. */
     final Set<String> triedSources = new HashSet<>();
 
     final long startNanos;
     List<String> sparePeers = List.of();
     /** The fetch reads the store. */
     boolean readsStore;
-    /** The store has won a trial against the fetch's peers. */
+    /** The store has won a probe against the fetch's peers. */
     boolean prefersStore;
     /** The store has failed this fetch. */
     boolean storeFailed;

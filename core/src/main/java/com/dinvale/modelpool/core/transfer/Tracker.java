@@ -20,7 +20,7 @@ public final class Tracker {
     private static final long SUSPICION_NANOS = 2_000_000_000;
     /** For this long, new fetches avoid a seed that has lost against another source. */
     private static final long SLOW_SEED_NANOS = 30_000_000_000L;
-    /** The address that stands for the store in a trial. */
+    /** The address that stands for the store in a probe. */
     private static final String STORE = "";
 
     private final Scheduler scheduler;
@@ -46,7 +46,7 @@ public final class Tracker {
         private final Consumer<TrackerReply> sender;
         private long suspectedUntilNanos = scheduler.getNanos();
         private long slowUntilNanos = suspectedUntilNanos;
-        private long trialUntilNanos = suspectedUntilNanos;
+        private long probeUntilNanos = suspectedUntilNanos;
         private boolean protectedWorker;
 
         private Peer(
@@ -66,8 +66,8 @@ public final class Tracker {
             return nowNanos - slowUntilNanos < 0;
         }
 
-        boolean isInTrial(long nowNanos) {
-            return nowNanos - trialUntilNanos < 0;
+        boolean isInProbe(long nowNanos) {
+            return nowNanos - probeUntilNanos < 0;
         }
 
         /** Must follow every change that may lower a {@link SourceCost} of this worker. */
@@ -133,8 +133,8 @@ public final class Tracker {
                     .forEach(this::convertToLeaf);
         }
         for (SourceRequest fetch : request.getFetchesList()) {
-            if (fetch.hasTrial()) {
-                onTrialMessage(peer.fetches.get(fetch.getDigest()), fetch.getTrial());
+            if (fetch.hasProbe()) {
+                onProbeMessage(peer.fetches.get(fetch.getDigest()), fetch.getProbe());
             } else {
                 onSourceRequest(peer, fetch);
             }
@@ -152,8 +152,8 @@ public final class Tracker {
             long elapsedNanos = Math.max(1, scheduler.getNanos() - fetch.startNanos);
             holders.fastestFetchNanos =
                     holders.fastestFetchNanos == 0 ? elapsedNanos : Math.min(holders.fastestFetchNanos, elapsedNanos);
-            // A fetch that ends during a trial does so through the new source.
-            getSwarm(fetch).trials.endTrial(fetch, true, scheduler.getNanos());
+            // A fetch that ends during a probe does so through the new source.
+            getSwarm(fetch).probes.endProbe(fetch, true, scheduler.getNanos());
         }
         removeHolder(peer, digest);
         peer.cachedDigests.add(digest);
@@ -299,25 +299,25 @@ public final class Tracker {
     }
 
     /** {@code fetch} is null if this leader does not know it. */
-    private void onTrialMessage(@Nullable TrackedFetch fetch, SourceTrial trial) {
+    private void onProbeMessage(@Nullable TrackedFetch fetch, SourceProbe probe) {
         if (fetch == null) {
             return;
         }
-        if (trial.getStage() == SourceTrial.Stage.REQUESTED) {
-            String address = selectTrialSource(fetch, trial.getEstimatedNanos());
+        if (probe.getStage() == SourceProbe.Stage.REQUESTED) {
+            String address = selectProbeSource(fetch, probe.getEstimatedNanos());
             if (address != null) {
                 fetch.triedSources.add(address);
                 fetch.worker.sender.accept(TrackerReply.newBuilder()
                         .setDigest(fetch.digest)
-                        .setTrial(SourceTrial.newBuilder().setPeer(address))
+                        .setProbe(SourceProbe.newBuilder().setPeer(address))
                         .build());
             }
             return;
         }
-        boolean succeeded = trial.getStage() == SourceTrial.Stage.SUCCEEDED;
-        getSwarm(fetch).trials.endTrial(fetch, succeeded, scheduler.getNanos());
+        boolean succeeded = probe.getStage() == SourceProbe.Stage.SUCCEEDED;
+        getSwarm(fetch).probes.endProbe(fetch, succeeded, scheduler.getNanos());
         if (succeeded) {
-            rerouteFetch(fetch, trial.getPeer());
+            rerouteFetch(fetch, probe.getPeer());
         }
     }
 
@@ -326,34 +326,34 @@ public final class Tracker {
     }
 
     /** Returns a seed of the fetch's zone, else the store, else a seed of another zone; null if the fetch must wait. */
-    private @Nullable String selectTrialSource(TrackedFetch fetch, long estimatedNanos) {
+    private @Nullable String selectProbeSource(TrackedFetch fetch, long estimatedNanos) {
         long nowNanos = scheduler.getNanos();
         SourceSelector selector = createSelector(fetch);
         // One seed says little about another, but a slow network among the workers would fail them all.
         boolean seedTried = fetch.triedSources.stream().anyMatch(address -> !address.equals(STORE));
-        Peer seed = seedTried ? null : selector.drawTrialSeed(false);
+        Peer seed = seedTried ? null : selector.drawProbeSeed(false);
         if (seed == null) {
-            if (!getSwarm(fetch).trials.allowsTrial(nowNanos)) {
+            if (!getSwarm(fetch).probes.allowsProbe(nowNanos)) {
                 return null;
             }
             if (!fetch.readsStore && !fetch.triedSources.contains(STORE)) {
-                getSwarm(fetch).trials.startTrial(fetch, nowNanos);
+                getSwarm(fetch).probes.startProbe(fetch, nowNanos);
                 return STORE;
             }
             // Bytes between zones cost money, so a fetch that is about as fast as the others stays in its zone.
             boolean lagging = estimatedNanos / RateMonitor.REQUIRED_GAIN > getHolders(fetch.digest).fastestFetchNanos;
-            seed = lagging ? selector.drawTrialSeed(true) : null;
+            seed = lagging ? selector.drawProbeSeed(true) : null;
             fetch.triedSources.clear();
             if (seed == null) {
                 return null;
             }
-            getSwarm(fetch).trials.startTrial(fetch, nowNanos);
+            getSwarm(fetch).probes.startProbe(fetch, nowNanos);
         }
-        seed.trialUntilNanos = nowNanos + RateMonitor.TRIAL_NANOS;
+        seed.probeUntilNanos = nowNanos + RateMonitor.PROBE_NANOS;
         return seed.address;
     }
 
-    /** Makes a source that has won its trial a lasting one. In a chain it replaces the parent. */
+    /** Makes a source that has won its probe a lasting one. In a chain it replaces the parent. */
     private void rerouteFetch(TrackedFetch fetch, String address) {
         if (fetch.scheme != TransferScheme.SWARM) {
             // A parent that is still fetching may only pass on the slowness of its own source.
@@ -420,7 +420,7 @@ public final class Tracker {
 
     /**
      * Gives a fetch without sources the usable {@code previousPeers} and enough unprotected peers, as a leaf. Returns false, and leaves
-     * it without sources, if too few peers have room.
+     * it without sources, if too few peers have capacity.
      */
     private boolean planLeafSources(TrackedFetch fetch, SourceSelector selector, List<String> previousPeers) {
         if (!selector.hasOrigin()) {

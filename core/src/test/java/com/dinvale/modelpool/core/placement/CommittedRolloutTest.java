@@ -105,7 +105,7 @@ class CommittedRolloutTest {
 
     @ParameterizedTest
     @CsvSource({"renamed c, c", "b c, b"})
-    void undoWithoutARecordGivesThePreviousDigestATrial(String digests, String expectedDigest) {
+    void undoWithoutARecordGivesThePreviousDigestACanaryStage(String digests, String expectedDigest) {
         fixture.startModel(4, 3, 2, 20);
         finishRollouts(digests);
         loadEarlierSnapshot(ControllerState.Builder::clearRollouts);

@@ -70,7 +70,7 @@ class IdleRolloutTest {
     }
 
     @Test
-    void modelThatHasBecomeBusyDuringTheLoadGetsATrial() {
+    void modelThatHasBecomeBusyDuringTheLoadGetsACanaryStage() {
         startUnloadedModel(false);
         pool.loadNanos = 20_000_000_000L;
 
@@ -79,7 +79,7 @@ class IdleRolloutTest {
         fixture.rate = 10;
         pool.advanceUntil(() -> fixture.getRecord().getActive().getStage() != Stage.UNCHECKED);
 
-        assertThat(fixture.getRecord().getActive().getStage()).isEqualTo(Stage.TRIAL);
+        assertThat(fixture.getRecord().getActive().getStage()).isEqualTo(Stage.CANARY);
     }
 
     private void completeWithoutRequests(int reserve) {

@@ -49,7 +49,7 @@ class LargeCatalogTest {
 
     @ParameterizedTest
     @CsvSource({"1000, 1200", "50, 500"})
-    void idleModelsFillTheFreeRoomOnce(long cacheMebibytes, int expectedCopyCount) {
+    void idleModelsFillTheFreeCapacityOnce(long cacheMebibytes, int expectedCopyCount) {
         startPool(cacheMebibytes);
 
         assertThat(pool.loadCount).isEqualTo(4 * WORKER_COUNT);

@@ -50,7 +50,7 @@ final class LayoutOracle {
             layout.set(index, units);
             if (fitsWorker(layout, worker)
                     && sumUnits(layout, model) <= getRequiredUnits(model)
-                    && (worker < workers.size() - 1 || isWhole(layout, model))
+                    && (worker < workers.size() - 1 || isSatisfied(layout, model))
                     && canComplete(layout, index + 1)) {
                 return true;
             }
@@ -65,7 +65,7 @@ final class LayoutOracle {
         Deque<List<Integer>> queue = new ArrayDeque<>(canHoldReserves() ? visited : Set.of());
         while (!queue.isEmpty()) {
             List<Integer> layout = queue.removeFirst();
-            if (IntStream.range(0, models.size()).allMatch(model -> isWhole(layout, model))) {
+            if (IntStream.range(0, models.size()).allMatch(model -> isSatisfied(layout, model))) {
                 return true;
             }
             for (int index = 0; index < layout.size(); index++) {
@@ -101,7 +101,7 @@ final class LayoutOracle {
                 && sumUnits(after, model) >= Math.min(getRequiredUnits(model), sumUnits(before, model));
     }
 
-    private boolean isWhole(List<Integer> layout, int model) {
+    private boolean isSatisfied(List<Integer> layout, int model) {
         return countReplicas(layout, model) >= models.get(model).getReserveReplicas()
                 && countReplicas(layout, model) <= getMaxReplicas(model)
                 && sumUnits(layout, model) >= getRequiredUnits(model);

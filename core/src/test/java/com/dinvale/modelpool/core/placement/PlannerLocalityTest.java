@@ -84,7 +84,7 @@ class PlannerLocalityTest {
     }
 
     @Test
-    void localReplicasGiveWayToDemandAndDisplaceNone() {
+    void localReplicasArePreemptedByDemandAndDisplaceNone() {
         startPool(1, 1, createModel("first"), createModel("second"));
         pool.ratesByModel.put("first", 5.0);
         pool.advanceSeconds(90);

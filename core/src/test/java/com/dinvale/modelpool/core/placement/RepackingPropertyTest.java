@@ -32,7 +32,7 @@ class RepackingPropertyTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void everyReserveThatFitsIsWholeAndCriticalOnesComeFirst(long seed) {
+    void everyReserveThatFitsIsSatisfiedAndCriticalOnesComeFirst(long seed) {
         Run run = new Run(seed);
         for (int step = 0; step < 12; step++) {
             run.applyRandomChange();
@@ -86,7 +86,7 @@ class RepackingPropertyTest {
                     .toList();
         }
 
-        private List<String> listWholeReserves() {
+        private List<String> listSatisfiedReserves() {
             return listModels().stream()
                     .map(ModelPolicy::getName)
                     .filter(pool::isReserveSatisfied)
@@ -108,9 +108,9 @@ class RepackingPropertyTest {
                 log.append("\nkill " + worker.id);
                 worker.kill();
                 if (new LayoutOracle(listModels(), listWorkers()).canReachReserves()) {
-                    List<String> whole = listWholeReserves();
+                    List<String> satisfied = listSatisfiedReserves();
                     pool.advanceSeconds(0.15);
-                    waitKeepingReserves(whole, pool.planner::isSettled);
+                    waitKeepingReserves(satisfied, pool.planner::isSettled);
                 }
             } else {
                 long nanos = random.nextLong(5_000_000_000L);
@@ -143,26 +143,26 @@ class RepackingPropertyTest {
             List<ModelPolicy> models = listModels().stream()
                     .map(other -> other.equals(before) ? model.build() : other)
                     .toList();
-            List<String> whole = new ArrayList<>(listWholeReserves());
+            List<String> satisfied = new ArrayList<>(listSatisfiedReserves());
             boolean accepted = pool.planner.createInspector().findUnplaceableReserve(models) == null;
             // A refused change, applied anyway, stands for the faults that overcommit a pool.
             if (accepted || random.nextInt(4) == 0) {
                 log.append(accepted ? ", accepted" : ", forced");
                 pool.updateModel(model.getName(), _ -> model);
             }
-            if (accepted && whole.size() == models.size()) {
-                whole.remove(model.getName());
-                waitKeepingReserves(whole, () -> pool.isReserveSatisfied(model.getName()));
+            if (accepted && satisfied.size() == models.size()) {
+                satisfied.remove(model.getName());
+                waitKeepingReserves(satisfied, () -> pool.isReserveSatisfied(model.getName()));
             }
         }
 
         private void drainWorker(SimulatedWorker worker) {
             log.append("\ndrain " + worker.id);
-            if (listWholeReserves().size() == listModels().size()
+            if (listSatisfiedReserves().size() == listModels().size()
                     && pool.planner.createInspector().findBrokenReserve(Set.of(worker.id)) == null) {
                 log.append(", accepted");
                 pool.updatePolicy(policy -> policy.addCordonedWorkers(worker.id));
-                waitKeepingReserves(listWholeReserves(), worker.core::isEmpty);
+                waitKeepingReserves(listSatisfiedReserves(), worker.core::isEmpty);
                 pool.updatePolicy(policy -> policy.clearCordonedWorkers());
             }
         }

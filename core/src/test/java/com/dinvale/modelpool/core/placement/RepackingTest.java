@@ -330,13 +330,13 @@ class RepackingTest {
 
     @Test
     void reserveIsPlacedAfterAChainOfTwelveMoves() {
-        assertThat(placeReserveAfterChain(12)).as("the reserve is whole").isTrue();
+        assertThat(placeReserveAfterChain(12)).as("the reserve is satisfied").isTrue();
     }
 
-    /** The other model is a standby replica, which is evicted, or a pinned one, which gives way to a critical reserve. */
+    /** The other model is a standby replica, which is evicted, or a pinned one, which is preempted by a critical reserve. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void criticalReserveGetsRoomInASmallCache(int otherReserveReplicas) {
+    void criticalReserveGetsCapacityInASmallCache(int otherReserveReplicas) {
         WorkerSpec spec = SimulatedPool.createSpec(2, 1000, 3).toBuilder()
                 .setMaxArtifactBytes(200 << 20)
                 .build();

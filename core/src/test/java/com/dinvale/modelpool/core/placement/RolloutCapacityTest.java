@@ -34,7 +34,7 @@ class RolloutCapacityTest {
     }
 
     @Test
-    void heldCanaryGivesWayToDemandOfAHigherPriority() {
+    void heldCanaryIsPreemptedByDemandOfAHigherPriority() {
         fillPoolWithHeldCanary();
 
         pool.addModels(pool.createModel("standard", Priority.STANDARD, 100, 30, 0, 0));
@@ -45,7 +45,7 @@ class RolloutCapacityTest {
     }
 
     @Test
-    void standbyReplicasOfAHeldCanaryGiveWayToTheActiveDigest() {
+    void standbyReplicasOfAHeldCanaryArePreemptedByTheActiveDigest() {
         fillPoolWithHeldCanary();
 
         pool.updateModel("bulk", model -> model.setCanaryPercent(1).clearMaxReplicas());
@@ -106,7 +106,7 @@ class RolloutCapacityTest {
     @EnumSource(
             value = Priority.class,
             names = {"CRITICAL", "STANDARD"})
-    void canaryGivesWayToTheReserveOfAnotherModel(Priority priority) {
+    void canaryIsPreemptedByTheReserveOfAnotherModel(Priority priority) {
         pool.addWorkers(3, SimulatedPool.createSpec(2, 1024, 1));
         pool.addModels(
                 pool.createModel("rolling", priority, 100, 30, 1, 1),

@@ -66,7 +66,7 @@ class RolloutPropertyTest {
         private final List<String> events = new ArrayList<>();
         /** The digests that have completed and were neither undone nor revoked; the latest last. */
         private final SequencedSet<String> proven = new LinkedHashSet<>(List.of(FIRST));
-        /** The last complete digest, and those that have passed a trial or were returned to since. */
+        /** The last complete digest, and those that have passed a canary stage or were returned to since. */
         private final Set<String> serving = new HashSet<>(List.of(FIRST));
         /** The greatest share of the requests that each digest may get, from the time in the key. */
         private final NavigableMap<Long, Map<String, Double>> sharesByNanos = new TreeMap<>();
@@ -253,7 +253,7 @@ class RolloutPropertyTest {
             }
         }
 
-        /** The workers have room for every version, so no rollout may be blocked. */
+        /** The workers have capacity for every version, so no rollout may be blocked. */
         void checkEnd() {
             assertThat(fixture.getRollout().phase())
                     .as("%s; %s", fixture.getRollout(), events)

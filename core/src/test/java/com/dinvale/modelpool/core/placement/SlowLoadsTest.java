@@ -44,11 +44,11 @@ class SlowLoadsTest {
     }
 
     @Test
-    void reserveIsWholeWithinFiveSecondsWhenStartsShareFewCpus() {
+    void reserveIsSatisfiedWithinFiveSecondsWhenStartsShareFewCpus() {
         pool.hasSpareProcesses = true;
 
         assertThat(measureReserveRecoverySeconds())
-                .as("seconds until the reserve is whole")
+                .as("seconds until the reserve is satisfied")
                 .isLessThan(5);
     }
 

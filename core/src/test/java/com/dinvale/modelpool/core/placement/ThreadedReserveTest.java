@@ -41,7 +41,7 @@ class ThreadedReserveTest {
         assertReserve(threadCount, expectedSlots);
     }
 
-    /** With a limit of one model, no worker has room for a second process, so the replicas move. */
+    /** With a limit of one model, no worker has capacity for a second process, so the replicas move. */
     @ParameterizedTest
     @CsvSource({"3", "1"})
     void changeOfThreadsReloadsTheReplicasAndRegroupsTheirSlots(int maxModels) {

@@ -100,7 +100,7 @@ class VersionRoutingTest {
         assertThat(fixture.getRollout().phase()).isEqualTo("unloaded");
     }
 
-    /** With room for one replica per worker, the reserve needs the canary's worker in the end. */
+    /** With capacity for one replica per worker, the reserve needs the canary's worker in the end. */
     @ParameterizedTest
     @CsvSource({"5, 3", "4, 1"})
     void reserveIsRestoredWhileTheCanaryHangsInItsLoad(int workerCount, int maxModels) {

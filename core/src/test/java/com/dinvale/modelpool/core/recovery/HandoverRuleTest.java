@@ -67,7 +67,7 @@ class HandoverRuleTest {
             int handoverCount = group.handoverCount;
             group.runSeconds(140, masks);
 
-            // Each follower may be tried once, and each trial undone.
+            // Each follower may be tried once, and each attempt undone.
             assertThat(group.handoverCount)
                     .as("handovers in pattern %x", pattern)
                     .isEqualTo(handoverCount)

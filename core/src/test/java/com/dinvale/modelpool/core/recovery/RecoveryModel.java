@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class RecoveryModel {
     static final int GATEWAY_COUNT = 3;
     private static final String CLUSTER_ID = "cluster";
-    private static final long FRESH_TOKEN = 1;
+    private static final long NEVER_JOINED_TOKEN = 1;
     private static final long STALE_TOKEN = 2;
 
     /** A fault in the code around the rules, which the check must find. */
@@ -104,12 +104,12 @@ final class RecoveryModel {
     /** A proposer between the gateways' promises and the members'. {@code witnesses} are as they were when they promised. */
     record Proposal(Promise promise, List<Gateway> witnesses) {}
 
-    /** {@code log} is null for an empty disk. {@code fresh}: the token is still that of the reply to {@code promise}. */
+    /** {@code log} is null for an empty disk. {@code neverJoined}: the token is still that of the reply to {@code promise}. */
     record Member(
             @Nullable Version log,
             Promise promise,
             boolean running,
-            boolean fresh,
+            boolean neverJoined,
             @Nullable Proposal proposal) {
         Member crash() {
             return new Member(log, promise, false, false, null);
@@ -162,7 +162,7 @@ final class RecoveryModel {
                     (Member member) -> member.log() == null ? -1 : member.log().index)
             .thenComparingInt(member -> member.promise().getSortKey())
             .thenComparing(Member::running)
-            .thenComparing(Member::fresh)
+            .thenComparing(Member::neverJoined)
             .thenComparingInt(member ->
                     member.proposal() == null ? 0 : member.proposal().promise().getSortKey());
     private static final Comparator<Gateway> GATEWAY_ORDER = Comparator.comparingInt(
@@ -365,7 +365,8 @@ final class RecoveryModel {
                     "follow",
                     state.replaceMembers(
                             1 << index,
-                            _ -> new Member(hasRun ? self.log() : origin, self.promise(), false, self.fresh(), null)));
+                            _ -> new Member(
+                                    hasRun ? self.log() : origin, self.promise(), false, self.neverJoined(), null)));
         } else if (!self.running()) {
             RecoveryRule.Action action = defect == Defect.MEMBER_TRUSTS_ITS_DISK && current
                     ? RecoveryRule.Action.START
@@ -424,7 +425,7 @@ final class RecoveryModel {
                                                 log,
                                                 self.promise(),
                                                 self.running(),
-                                                self.fresh(),
+                                                self.neverJoined(),
                                                 promised ? createPromisedProposal(promise) : null))
                                 .replaceGateways(mask, request)
                                 .spendBudget(0, 1, 0, 0));
@@ -499,8 +500,8 @@ final class RecoveryModel {
 
     private List<Version> decideOrigin(List<Member> replies, Version log, Proposal proposal) {
         Map<String, MemberStatus> statuses = describeMembers(replies, log.group, false);
-        statuses.replaceAll(
-                (_, status) -> status.toBuilder().setStartToken(FRESH_TOKEN).build());
+        statuses.replaceAll((_, status) ->
+                status.toBuilder().setStartToken(NEVER_JOINED_TOKEN).build());
         GroupOrigin origin = advanceRecovery(WitnessRecovery.Phase.ASKING_MEMBERS, proposal, statuses, log)
                 .origin();
         return origin == null
@@ -540,11 +541,11 @@ final class RecoveryModel {
                         ordinal));
     }
 
-    /** The first of {@code view} is "c0". A token is fresh only for the group to which it was promised. */
+    /** The first of {@code view} is "c0". A token counts as never joined only for the group to which it was promised. */
     private Map<String, MemberStatus> describeMembers(List<Member> view, RaftGroupSpec group, boolean firstLeads) {
         Map<String, MemberStatus> statuses = new HashMap<>();
         for (Member member : view) {
-            boolean fresh = member.fresh()
+            boolean neverJoined = member.neverJoined()
                     && (defect == Defect.MEMBER_FORGETS_PROMISE
                             || group.getGroupId()
                                     .equals(String.valueOf(member.promise().ordinal())));
@@ -553,7 +554,7 @@ final class RecoveryModel {
                     .setPhase(member.running() ? MemberStatus.Phase.RUNNING : MemberStatus.Phase.WAITING)
                     .setLeaderId(firstLeads && member.running() ? "c0" : "")
                     .setPromise(member.promise().createMessage())
-                    .setStartToken(fresh ? FRESH_TOKEN : STALE_TOKEN);
+                    .setStartToken(neverJoined ? NEVER_JOINED_TOKEN : STALE_TOKEN);
             if (member.log() != null) {
                 status.setGroup(member.log().group)
                         .setLastTerm(member.log().isChange ? 1 : 0)

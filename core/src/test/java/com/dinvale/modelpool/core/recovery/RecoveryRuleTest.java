@@ -211,7 +211,8 @@ class RecoveryRuleTest {
                 .setId("c1")
                 .setStartToken(21)
                 .build();
-        MemberStatus fresh = restarted.toBuilder().setId("c2").setStartToken(12).build();
+        MemberStatus neverJoined =
+                restarted.toBuilder().setId("c2").setStartToken(12).build();
         MemberStatus running = restarted.toBuilder()
                 .setId("c0")
                 .setStartToken(20)
@@ -219,16 +220,17 @@ class RecoveryRuleTest {
                 .setLastTerm(1)
                 .build();
 
-        assertWaits("c1", group, Map.of("c0", running, "c1", restarted, "c2", fresh), "waiting for [c2] to start");
-        assertWaits("c1", group, Map.of("c1", restarted, "c2", fresh), "[c0] may hold the only copy");
+        assertWaits(
+                "c1", group, Map.of("c0", running, "c1", restarted, "c2", neverJoined), "waiting for [c2] to start");
+        assertWaits("c1", group, Map.of("c1", restarted, "c2", neverJoined), "[c0] may hold the only copy");
     }
 
     @Test
-    void freshMemberWaitsUntilTheOthersThatAnswerHaveStoredTheGroup() {
+    void memberThatNeverJoinedWaitsUntilTheOthersThatAnswerHaveStoredTheGroup() {
         RaftGroupSpec group = createGroup(3).toBuilder()
                 .addAllStartTokens(List.of(10L, 11L, 12L))
                 .build();
-        MemberStatus fresh = MemberStatus.newBuilder()
+        MemberStatus neverJoined = MemberStatus.newBuilder()
                 .setGroup(group)
                 .setId("c0")
                 .setStartToken(10)
@@ -236,8 +238,8 @@ class RecoveryRuleTest {
         MemberStatus empty =
                 MemberStatus.newBuilder().setId("c1").setStartToken(11).build();
 
-        assertWaits("c0", group, Map.of("c0", fresh), "no majority is running");
-        assertWaits("c0", group, Map.of("c0", fresh, "c1", empty), "no majority is running");
+        assertWaits("c0", group, Map.of("c0", neverJoined), "no majority is running");
+        assertWaits("c0", group, Map.of("c0", neverJoined, "c1", empty), "no majority is running");
     }
 
     @Test

@@ -105,7 +105,7 @@ class PolicyExcerptTest {
     }
 
     @Test
-    void workerThatLacksTheBaseOfADifferenceGetsAWholeExcerpt() {
+    void workerThatLacksTheBaseOfADifferenceGetsAFullExcerpt() {
         PolicySnapshot policy = createPolicy("cluster", 1, "first", "second");
         feed.recordReport(worker.report);
         assignModel("first", policy);
@@ -119,7 +119,7 @@ class PolicyExcerptTest {
         worker.core.applyPolicyExcerpt(requireNonNull(feed.takeExcerpt(next, 1)));
 
         assertThat(worker.core.getPolicy().getRevision()).isEqualTo(3);
-        assertThat(worker.report.getNeedsWholeExcerpt()).isFalse();
+        assertThat(worker.report.getNeedsFullExcerpt()).isFalse();
         assertThat(worker.getOutcome(runAttempt("first"))).isEqualTo("NOT_APPROVED");
     }
 

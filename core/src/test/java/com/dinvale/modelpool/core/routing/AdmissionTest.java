@@ -213,7 +213,7 @@ class AdmissionTest {
     }
 
     @Test
-    void burstThatFitsTheDeadlineIsAdmittedWhole() {
+    void burstThatFitsTheDeadlineIsAdmittedInFull() {
         pool.addModel("model", Priority.STANDARD, 1000);
         addReplicas(2, 20);
 
@@ -510,7 +510,7 @@ class AdmissionTest {
     }
 
     @Test
-    void burstsNearTheCapacityWaitWhileTheirDeadlineHasRoom() {
+    void burstsNearTheCapacityWaitWhileTheirDeadlineHasCapacity() {
         pool.addModel("model", Priority.STANDARD, 6000);
         addReplicas(2, 20);
         VirtualTraffic traffic = new VirtualTraffic(pool, "model", 180, 10, 0, 1, 2, 3);
@@ -530,7 +530,7 @@ class AdmissionTest {
     }
 
     @Test
-    void burstThatPrecedesItsFirstResultIsAdmittedWhole() {
+    void burstThatPrecedesItsFirstResultIsAdmittedInFull() {
         pool.addModel("model", Priority.STANDARD, 10_000);
         addReplicas(4, 500);
         List<Request> burst = new ArrayList<>();
@@ -605,13 +605,13 @@ class AdmissionTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "long-requests-refuse-short-ones.md", message = "refusals after a trial's timeout")
-    void shortRequestsAreAdmittedAfterATrialHasTimedOut() {
+    @ExpectedFailure(journal = "long-requests-refuse-short-ones.md", message = "refusals after a probe's timeout")
+    void shortRequestsAreAdmittedAfterAProbeHasTimedOut() {
         startLongRequests();
         assertThat(sendShortTimeouts(60, 1000)).extracting(Request::getStatus).containsOnlyOnce("DEADLINE");
         assertThat(sendShortTimeouts(250, 1).subList(60, 250))
                 .extracting(Request::getStatus)
-                .as("refusals after a trial's timeout")
+                .as("refusals after a probe's timeout")
                 .doesNotContain("NO_CAPACITY");
     }
 
@@ -628,7 +628,7 @@ class AdmissionTest {
     }
 
     @Test
-    void trialThatTimesOutEndsTheTrialsThatResultsHaveAllowed() {
+    void probeThatTimesOutEndsTheProbesThatResultsHaveAllowed() {
         pool.addModel("model", Priority.STANDARD, 10_000);
         addReplicas(4, 4000);
         pool.clock.scheduleRepeating(3 * SECOND, () -> pool.sendRequest(0, "model"));
@@ -645,7 +645,7 @@ class AdmissionTest {
 
     @ParameterizedTest
     @CsvSource({"100, 0", "60, 15", "28, 28"})
-    void burstsAtSeveralGatewaysThatFitTheDeadlineAreAdmittedWhole(int firstGatewayCount, int otherGatewayCount) {
+    void burstsAtSeveralGatewaysThatFitTheDeadlineAreAdmittedInFull(int firstGatewayCount, int otherGatewayCount) {
         pool.addModel("model", Priority.BULK, 2000);
         addReplicas(4, 100);
         List<Request> requests = new ArrayList<>();

@@ -35,7 +35,7 @@ class CanaryTest {
                         .setCanaryPercent(canaryPercent)));
         pool.changePolicy(policy -> {
             RolloutRecord.Builder record = RolloutRecords.getRecord(policy.getModels(0)).toBuilder();
-            record.getCanaryBuilder().setStage(VersionProgress.Stage.TRIAL);
+            record.getCanaryBuilder().setStage(VersionProgress.Stage.CANARY);
             return policy.setModels(0, policy.getModels(0).toBuilder().setRollout(record));
         });
         for (int index = 0; index < 20; index++) {

@@ -12,18 +12,18 @@ class RateMonitorTest {
     private static final long REMAINING_BYTES = 1L << 40;
     private static final long MEGABYTE = 1_000_000;
 
-    /** Runs a fetch whose trials are all granted, and returns the actions. A kept source sets the fetch's rate. */
-    private static List<Action> runFetch(RateMonitor monitor, int seconds, long rate, long trialRate, boolean waiting) {
+    /** Runs a fetch whose probes are all granted, and returns the actions. A kept source sets the fetch's rate. */
+    private static List<Action> runFetch(RateMonitor monitor, int seconds, long rate, long probeRate, boolean waiting) {
         List<Action> actions = new ArrayList<>();
         long lastingRate = rate;
-        boolean inTrial = false;
+        boolean inProbe = false;
         for (int tick = 0; tick < 10 * seconds; tick++) {
             Action action =
-                    monitor.onTick(TICK_NANOS, (inTrial ? trialRate : lastingRate) / 10, waiting, REMAINING_BYTES);
+                    monitor.onTick(TICK_NANOS, (inProbe ? probeRate : lastingRate) / 10, waiting, REMAINING_BYTES);
             if (action != Action.NONE) {
                 actions.add(action);
-                inTrial = action == Action.REQUEST_TRIAL && monitor.startTrial();
-                lastingRate = action == Action.KEEP_TRIAL_SOURCE ? trialRate : lastingRate;
+                inProbe = action == Action.REQUEST_PROBE && monitor.startProbe();
+                lastingRate = action == Action.KEEP_PROBE_SOURCE ? probeRate : lastingRate;
             }
         }
         return actions;
@@ -36,28 +36,28 @@ class RateMonitorTest {
     @Test
     void muchFasterSourceIsKeptOnceAndWithinThreeSeconds() {
         assertThat(runFetch(createMonitor(), 3, MEGABYTE, 5 * MEGABYTE, true))
-                .containsExactly(Action.REQUEST_TRIAL, Action.KEEP_TRIAL_SOURCE);
+                .containsExactly(Action.REQUEST_PROBE, Action.KEEP_PROBE_SOURCE);
         assertThat(runFetch(createMonitor(), 600, MEGABYTE, 5 * MEGABYTE, true))
-                .containsOnlyOnce(Action.KEEP_TRIAL_SOURCE);
+                .containsOnlyOnce(Action.KEEP_PROBE_SOURCE);
     }
 
     @Test
     void fetchOnASlowLinkKeepsItsSourcesAndTriesEverMoreRarely() {
         List<Action> actions = runFetch(createMonitor(), 120, MEGABYTE, 3 * MEGABYTE, true);
 
-        assertThat(actions).doesNotContain(Action.KEEP_TRIAL_SOURCE);
-        assertThat(actions).filteredOn(Action.CLOSE_TRIAL_SOURCE::equals).hasSize(6);
+        assertThat(actions).doesNotContain(Action.KEEP_PROBE_SOURCE);
+        assertThat(actions).filteredOn(Action.CLOSE_PROBE_SOURCE::equals).hasSize(6);
     }
 
     @Test
     void silentSourceIsNotReplacedByAnotherSilentOne() {
         assertThat(runFetch(createMonitor(), 10, 0, 1000, true))
-                .contains(Action.CLOSE_TRIAL_SOURCE)
-                .doesNotContain(Action.KEEP_TRIAL_SOURCE);
+                .contains(Action.CLOSE_PROBE_SOURCE)
+                .doesNotContain(Action.KEEP_PROBE_SOURCE);
     }
 
     @Test
-    void fetchThatItsOwnWorkerLimitsHasNoTrial() {
+    void fetchThatItsOwnWorkerLimitsHasNoProbe() {
         assertThat(runFetch(createMonitor(), 60, MEGABYTE, 100 * MEGABYTE, false))
                 .isEmpty();
         assertThat(runFetch(new RateMonitor(FetchPriority.STANDARD, 3 * MEGABYTE), 60, MEGABYTE, 3 * MEGABYTE, true))
@@ -65,7 +65,7 @@ class RateMonitorTest {
     }
 
     @Test
-    void fetchThatIsAboutToEndHasNoTrial() {
+    void fetchThatIsAboutToEndHasNoProbe() {
         assertThat(createMonitor().onTick(20 * TICK_NANOS, MEGABYTE, true, MEGABYTE))
                 .isEqualTo(Action.NONE);
     }

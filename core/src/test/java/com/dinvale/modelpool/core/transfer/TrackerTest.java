@@ -18,7 +18,7 @@ class TrackerTest {
     private final VirtualScheduler scheduler = new VirtualScheduler();
     private final Tracker tracker = new Tracker(scheduler, new SplittableRandom(1));
     private final Map<String, TrackerReply> replies = new TreeMap<>();
-    private final Map<String, TrackerReply> trialReplies = new TreeMap<>();
+    private final Map<String, TrackerReply> probeReplies = new TreeMap<>();
     private final Set<String> silent = new HashSet<>();
     /** How often the tracker has considered a worker as a source. */
     private long inspectionCount;
@@ -36,7 +36,7 @@ class TrackerTest {
                     inspectionCount++;
                     return !silent.contains(id);
                 },
-                reply -> (reply.hasTrial() ? trialReplies : replies).put(id, reply));
+                reply -> (reply.hasProbe() ? probeReplies : replies).put(id, reply));
         return id;
     }
 
@@ -328,31 +328,31 @@ class TrackerTest {
         assertThat(inspectionCount / 5000).isLessThan(100);
     }
 
-    private void sendTrial(String id, SourceTrial.Builder trial) {
-        requestSources(id, SourceRequest.newBuilder().setDigest(DIGEST).setTrial(trial));
+    private void sendProbe(String id, SourceProbe.Builder probe) {
+        requestSources(id, SourceRequest.newBuilder().setDigest(DIGEST).setProbe(probe));
     }
 
-    private void requestTrial(String id, Duration estimate) {
-        sendTrial(id, SourceTrial.newBuilder().setEstimatedNanos(estimate.toNanos()));
+    private void requestProbe(String id, Duration estimate) {
+        sendProbe(id, SourceProbe.newBuilder().setEstimatedNanos(estimate.toNanos()));
     }
 
     @Test
     void slowSwarmTriesTheStoreWithOneWorkerAtATimeAndKeepsTheWinner() {
         startFetches(TransferScheme.SWARM, 0, 5);
 
-        IntStream.range(1, 5).forEach(index -> requestTrial("worker-" + index, Duration.ofHours(1)));
+        IntStream.range(1, 5).forEach(index -> requestProbe("worker-" + index, Duration.ofHours(1)));
 
-        assertThat(trialReplies).containsOnlyKeys("worker-1");
-        assertThat(trialReplies.get("worker-1").getTrial().getPeer()).isEmpty();
-        sendTrial("worker-1", SourceTrial.newBuilder().setStage(SourceTrial.Stage.SUCCEEDED));
+        assertThat(probeReplies).containsOnlyKeys("worker-1");
+        assertThat(probeReplies.get("worker-1").getProbe().getPeer()).isEmpty();
+        sendProbe("worker-1", SourceProbe.newBuilder().setStage(SourceProbe.Stage.SUCCEEDED));
         requestSources("worker-1", createRequest(TransferScheme.SWARM));
         assertThat(replies.get("worker-1").getStorePermitted()).isTrue();
     }
 
     @Test
-    void newChainsAvoidASeedThatHasLostATrialUnlessTheStoreFails() {
+    void newChainsAvoidASeedThatHasLostAProbeUnlessTheStoreFails() {
         startFetches(TransferScheme.CHAIN, 1, 1);
-        sendTrial("worker-0", SourceTrial.newBuilder().setStage(SourceTrial.Stage.SUCCEEDED));
+        sendProbe("worker-0", SourceProbe.newBuilder().setStage(SourceProbe.Stage.SUCCEEDED));
         assertThat(replies.get("worker-0").getPeersList()).isEmpty();
         tracker.removeWorker("worker-0");
 
@@ -370,11 +370,11 @@ class TrackerTest {
         reportCached("a-0", DIGEST);
         requestSources(addWorker("b-0", "b"), createRequest(TransferScheme.CHAIN));
 
-        requestTrial("b-0", Duration.ofSeconds(30));
-        assertThat(trialReplies).isEmpty();
+        requestProbe("b-0", Duration.ofSeconds(30));
+        assertThat(probeReplies).isEmpty();
 
-        requestTrial("b-0", Duration.ofSeconds(50));
-        assertThat(trialReplies.get("b-0").getTrial().getPeer()).isEqualTo("a-0");
+        requestProbe("b-0", Duration.ofSeconds(50));
+        assertThat(probeReplies.get("b-0").getProbe().getPeer()).isEqualTo("a-0");
     }
 
     @Test

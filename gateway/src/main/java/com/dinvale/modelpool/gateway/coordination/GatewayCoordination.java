@@ -367,7 +367,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         }
 
         @Override
-        public Policy getWholePolicy() {
+        public Policy getFullPolicy() {
             return coordinator.getNewestPolicy().toPolicy();
         }
 

@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The content of a gateway's policy file. A small policy is stored whole. A large one is stored as its difference from a
+ * The content of a gateway's policy file. A small policy is stored in full. A large one is stored as its difference from a
  * base, which is a whole policy in the directory {@code bases}, and is renewed in the background. So each revision still
  * replaces one file atomically (journal/policy-deltas.md). Confined to the store's writer.
  */
@@ -24,12 +24,12 @@ final class PolicyFormat {
     private static final Logger LOG = LoggerFactory.getLogger(PolicyFormat.class);
 
     /** Up to this size, the syncs of a write cost more than its bytes. */
-    static final int MAX_WHOLE_BYTES = 256 << 10;
+    static final int MAX_INLINE_BYTES = 256 << 10;
 
     private record Base(String name, PolicySnapshot policy) {}
 
-    /** {@code whole} is false for a file that release 0.4.0 cannot read. */
-    record Content(PolicySnapshot policy, boolean whole) {}
+    /** {@code inline} is false for a file that release 0.4.0 cannot read. */
+    record Content(PolicySnapshot policy, boolean inline) {}
 
     private final Path baseDirectory;
     private final Executor background;
@@ -61,7 +61,7 @@ final class PolicyFormat {
         return new Content(policy, false);
     }
 
-    /** Writes {@code policy} durably, and returns {@link Content#whole}. */
+    /** Writes {@code policy} durably, and returns {@link Content#inline}. */
     boolean writePolicy(Path file, PolicySnapshot policy) throws IOException {
         Base used = base;
         if (nextBase != null && nextBase.isDone()) {
@@ -69,7 +69,7 @@ final class PolicyFormat {
             nextBase = null;
             writtenBytes = 0;
         }
-        if (policy.getSizeBytes() <= MAX_WHOLE_BYTES) {
+        if (policy.getSizeBytes() <= MAX_INLINE_BYTES) {
             setBase(null);
             StateFiles.writeStream(file, policy::writePolicy);
             return true;

@@ -191,7 +191,7 @@ final class PolicyStore implements AutoCloseable {
             return new StoredPolicy(
                     storageId,
                     policy,
-                    storageId != 0 && resumableId == computeResumableId(policyFile, content.whole()));
+                    storageId != 0 && resumableId == computeResumableId(policyFile, content.inline()));
         } catch (IOException e) {
             if (!(e instanceof NoSuchFileException)) {
                 LOG.warn("cannot read the stored policy in {}: {}", directory, e.toString());
@@ -201,8 +201,8 @@ final class PolicyStore implements AutoCloseable {
     }
 
     /** Release 0.4.0 would take a difference for an empty policy, which must not be resumable. */
-    private static long computeResumableId(Path file, boolean whole) throws IOException {
-        return whole ? computeFileId(file) : ~computeFileId(file);
+    private static long computeResumableId(Path file, boolean inline) throws IOException {
+        return inline ? computeFileId(file) : ~computeFileId(file);
     }
 
     private static long computeFileId(Path file) throws IOException {
@@ -251,9 +251,9 @@ final class PolicyStore implements AutoCloseable {
     private boolean tryWrite(PolicySnapshot policy, boolean resumable) {
         try {
             checkDirectory();
-            boolean whole = format.writePolicy(nextPolicyFile, policy);
+            boolean inline = format.writePolicy(nextPolicyFile, policy);
             if (resumable) {
-                StateFiles.writeMessage(resumableFile, Int64Value.of(computeResumableId(nextPolicyFile, whole)));
+                StateFiles.writeMessage(resumableFile, Int64Value.of(computeResumableId(nextPolicyFile, inline)));
             }
             renameNextPolicy();
             checkDirectory();

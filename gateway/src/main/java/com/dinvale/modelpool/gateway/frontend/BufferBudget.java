@@ -12,7 +12,7 @@ import java.util.Queue;
 
 /**
  * Bounds the bytes that calls hold. Small and large calls draw on separate pools. In each, a model may hold at most twice
- * what is still free, so any number of flooded models leave room for one more; each connection has a fixed limit per model.
+ * what is still free, so any number of flooded models leave space for one more; each connection has a fixed limit per model.
  * Critical models may exceed each limit by a quarter, which no other model can take. A large result waits for its {@link Claim}, and
  * everything else is refused if it does not fit. Thread-safe.
  */

@@ -113,7 +113,7 @@ class DispatchChannelTest {
     }
 
     @Test
-    void cancelFollowsItsLargeDispatchAndTheResultReturnsWhole() throws Exception {
+    void cancelFollowsItsLargeDispatchAndTheResultReturnsInFull() throws Exception {
         gatewayLoop.execute(() -> {
             channel.join().send(createDispatch(1, "bulk"), Unpooled.wrappedBuffer(LARGE));
             channel.join()

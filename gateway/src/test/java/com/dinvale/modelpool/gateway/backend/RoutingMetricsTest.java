@@ -115,7 +115,7 @@ class RoutingMetricsTest {
     }
 
     @Test
-    void smallPoolIsScrapedWholeInSmallChunksWhileItChanges() {
+    void smallPoolIsScrapedInFullInSmallChunksWhileItChanges() {
         applyModels(1, IntStream.range(0, 600), 0);
         StreamedResponse.ChunkSource scrape = startScrape(endpoints);
         String firstChunk = new String(scrape.readChunk().join(), UTF_8);

@@ -213,7 +213,7 @@ class PolicyStoreTest {
     @Test
     void nothingIsConfirmedAfterAFailedSyncUntilAWriteSucceeds() throws IOException {
         storePolicy(directory, FIRST, true);
-        Path obstacle = Files.createDirectory(directory.resolve("partial.tmp"));
+        Path blockingDirectory = Files.createDirectory(directory.resolve("partial.tmp"));
         AtomicBoolean syncFails = new AtomicBoolean(true);
         AtomicBoolean confirmed = new AtomicBoolean();
         try (PolicyStore store = new PolicyStore(directory, _ -> {
@@ -226,7 +226,7 @@ class PolicyStoreTest {
             store.awaitAttempts();
             assertThat(confirmed).isFalse();
 
-            Files.delete(obstacle);
+            Files.delete(blockingDirectory);
             store.storePolicy(new PolicySnapshot(SECOND), true, () -> confirmed.set(true));
             store.awaitAttempts();
             assertThat(confirmed).isTrue();

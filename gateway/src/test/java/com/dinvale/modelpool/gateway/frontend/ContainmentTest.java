@@ -69,7 +69,7 @@ class ContainmentTest {
     }
 
     @Test
-    void largeRequestsOfOneModelLeaveRoomForOthers() throws IOException {
+    void largeRequestsOfOneModelLeaveCapacityForOthers() throws IOException {
         var large = createRequest("hold", new byte[7 << 20]);
         int sentCount = 0;
         for (int connection = 0; connection < 4; connection++) {

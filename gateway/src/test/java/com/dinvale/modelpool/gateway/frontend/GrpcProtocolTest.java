@@ -231,8 +231,8 @@ class GrpcProtocolTest {
         Random random = new Random(7);
         byte[] valid =
                 frameMessage(0, createRequest("echo", TEXT).setId("id").build().toByteArray());
-        for (int trial = 0; trial < 3000; trial++) {
-            boolean mutated = trial % 4 != 0;
+        for (int iteration = 0; iteration < 3000; iteration++) {
+            boolean mutated = iteration % 4 != 0;
             byte[] body = mutated && random.nextBoolean()
                     ? Arrays.copyOf(valid, random.nextInt(2 * valid.length))
                     : valid.clone();
@@ -240,10 +240,10 @@ class GrpcProtocolTest {
                 body[random.nextInt(body.length)] = (byte) random.nextInt();
             }
             int streamId = client.startStream(
-                    mutated && trial % 5 == 0 ? "ModelMetadata" : "ModelInfer", "grpc-encoding", "gzip");
+                    mutated && iteration % 5 == 0 ? "ModelMetadata" : "ModelInfer", "grpc-encoding", "gzip");
             client.writeData(streamId, body, 1 + random.nextInt(valid.length), true);
             assertThat(client.readResponse(streamId).trailers().get("grpc-status"))
-                    .as("trial %d", trial)
+                    .as("iteration %d", iteration)
                     .isIn(mutated ? List.of("0", "3", "5", "11") : List.of("0"));
         }
     }

@@ -133,7 +133,7 @@ class ReplyDeliveryTest {
     }
 
     @Test
-    void modelThatFillsAConnectionLeavesRoomForOthers() throws IOException {
+    void modelThatFillsAConnectionLeavesCapacityForOthers() throws IOException {
         try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
             var request = createRequest("hold", new byte[8 << 20]);
             for (int count = 0; count < 11; count++) {
@@ -207,7 +207,7 @@ class ReplyDeliveryTest {
     @Test
     void callWaitsForABufferBesideManyWaitingInputs() throws IOException {
         try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
-            // 76 MiB of unread results and 18 MiB of inputs leave no room for a result of 4 MiB.
+            // 76 MiB of unread results and 18 MiB of inputs leave no space for a result of 4 MiB.
             List<Integer> streamIds = leaveRepliesUnread(client, 19);
             fixture.holdsEveryModel = true;
             for (int count = 0; count < 18; count++) {
@@ -244,7 +244,7 @@ class ReplyDeliveryTest {
     @Test
     void callWithLargeInputsWaitsForABufferForItsResult() throws IOException {
         try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
-            // These leave room for a binary INT16 tensor of 16 MiB, but not for its 48 MiB as JSON.
+            // These leave space for a binary INT16 tensor of 16 MiB, but not for its 48 MiB as JSON.
             for (int count = 0; count < 3; count++) {
                 client.readData(client.sendInference(createRequest("echo", new byte[20 << 20])), 1);
             }

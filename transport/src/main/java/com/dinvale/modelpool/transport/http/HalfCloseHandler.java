@@ -63,7 +63,7 @@ final class HalfCloseHandler extends ChannelDuplexHandler {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
-            // Netty 4.2.21 removes such a socket from epoll whenever it waits for no room, as after this many writes.
+            // Netty 4.2.21 removes such a socket from epoll whenever it waits for no space, as after this many writes.
             channel.config().setWriteSpinCount(Integer.MAX_VALUE);
         }
         context.fireUserEventTriggered(event);

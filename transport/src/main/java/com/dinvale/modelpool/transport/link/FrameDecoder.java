@@ -30,12 +30,12 @@ final class FrameDecoder {
         }
         int bodyBytes = input.getInt(input.readerIndex());
         byte kind = input.getByte(input.readerIndex() + Integer.BYTES);
-        int earlierBytes = kind == Link.WHOLE || fragments == null ? 0 : fragments.readableBytes();
+        int earlierBytes = kind == Link.UNFRAGMENTED || fragments == null ? 0 : fragments.readableBytes();
         if (bodyBytes <= 0 || bodyBytes > maxMessageBytes - earlierBytes || kind < 0 || kind > Link.LAST_FRAGMENT) {
             throw new CorruptedFrameException(
                     "frame of kind " + kind + " has " + bodyBytes + " bytes; a message has 1 to " + maxMessageBytes);
         }
-        if (kind != Link.WHOLE) {
+        if (kind != Link.UNFRAGMENTED) {
             input.skipBytes(Link.FRAME_PREFIX_BYTES);
             missingFragmentBytes = bodyBytes;
             lastFragment = kind == Link.LAST_FRAGMENT;

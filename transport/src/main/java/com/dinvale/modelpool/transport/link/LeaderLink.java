@@ -76,7 +76,7 @@ public final class LeaderLink implements AutoCloseable {
         }
 
         /** Returns the policy that a forced restore may recover. Only a gateway has one. */
-        default Policy getWholePolicy() {
+        default Policy getFullPolicy() {
             return Policy.getDefaultInstance();
         }
 
@@ -339,7 +339,7 @@ public final class LeaderLink implements AutoCloseable {
         private void sendPolicy() {
             if (link != null) {
                 link.send(NodeMessage.newBuilder()
-                        .setPolicy(listener.getWholePolicy())
+                        .setPolicy(listener.getFullPolicy())
                         .build());
             }
         }

@@ -39,7 +39,7 @@ public final class Link<S extends MessageLite> {
     public static final int FRAGMENT_BYTES = 64 << 10;
     private static final int MAX_COPIED_BYTES = 1024;
     static final int FRAME_PREFIX_BYTES = 5;
-    static final byte WHOLE = 0;
+    static final byte UNFRAGMENTED = 0;
     static final byte FRAGMENT = 1;
     static final byte LAST_FRAGMENT = 2;
 
@@ -146,7 +146,7 @@ public final class Link<S extends MessageLite> {
         byte[] head = new byte[FRAME_PREFIX_BYTES + Integer.BYTES + headerBytes];
         ByteBuffer.wrap(head)
                 .putInt(Integer.BYTES + headerBytes + payloadBytes)
-                .put(WHOLE)
+                .put(UNFRAGMENTED)
                 .putInt(headerBytes);
         try {
             message.writeTo(CodedOutputStream.newInstance(head, head.length - headerBytes, headerBytes));
@@ -156,7 +156,7 @@ public final class Link<S extends MessageLite> {
         return head;
     }
 
-    /** Returns {@link #frames} with room for {@code frameBytes}. A link that sends one frame per flush allocates only that. */
+    /** Returns {@link #frames} with space for {@code frameBytes}. A link that sends one frame per flush allocates only that. */
     private ByteBuf reserveFrame(int frameBytes) {
         if (frames == null || frames.writableBytes() < frameBytes) {
             writeFrames();
@@ -221,7 +221,7 @@ public final class Link<S extends MessageLite> {
         }
     }
 
-    /** Returns whether the link is open and has room for {@code byteCount} more bytes; closes it if it has none. */
+    /** Returns whether the link is open and has space for {@code byteCount} more bytes; closes it if it has none. */
     private boolean acceptBytes(int byteCount) {
         if (getPendingBytes() - largeBodyBytes.get() + byteCount > MAX_PENDING_BYTES) {
             close();
@@ -250,7 +250,7 @@ public final class Link<S extends MessageLite> {
         return largeBodyBytes.get() > MAX_MESSAGE_BYTES;
     }
 
-    /** Returns approximately how many bytes wait for room in the socket. */
+    /** Returns approximately how many bytes wait for space in the socket. */
     public long getPendingBytes() {
         return largeBodyBytes.get() + (closing ? 0 : Math.min(channel.bytesBeforeWritable(), MAX_PENDING_BYTES));
     }

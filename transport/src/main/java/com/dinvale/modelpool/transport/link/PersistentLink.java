@@ -46,7 +46,7 @@ public final class PersistentLink<C extends MessageLite, S extends MessageLite> 
         dialPeer();
     }
 
-    /** Closes the link for good; if it was open, the listener gets a last {@code onClosed}. */
+    /** Closes the link permanently; if it was open, the listener gets a last {@code onClosed}. */
     @Override
     public void close() {
         closed = true;

@@ -508,7 +508,7 @@ class Http2ServerConnectionTest {
     @Test
     void mutatedInputLeavesNoStreamOpen() throws Exception {
         Random random = new Random(11);
-        for (int trial = 0; trial < 500; trial++) {
+        for (int iteration = 0; iteration < 500; iteration++) {
             addRequest(1, new byte[20], "echo", "first");
             addWindowUpdate(1, 10);
             addRequest(3, new byte[1], "content-length", "1");

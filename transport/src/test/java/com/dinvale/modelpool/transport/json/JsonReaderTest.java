@@ -160,7 +160,7 @@ class JsonReaderTest {
     @ParameterizedTest
     @ValueSource(strings = {"UTF-8", "UTF-16", "UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
     void readsWhatJacksonReads(String charset) {
-        for (int trial = 0; trial < 500; trial++) {
+        for (int iteration = 0; iteration < 500; iteration++) {
             String text = createText();
             assertThat(listTokens(text.getBytes(Charset.forName(charset))))
                     .as(text.strip())
@@ -172,7 +172,7 @@ class JsonReaderTest {
     @Test
     void refusesWhatJacksonRefuses() {
         byte[] likelyBytes = "{}[],:\"\\-+.e0u \0".getBytes(UTF_8);
-        for (int trial = 0; trial < 20_000; trial++) {
+        for (int iteration = 0; iteration < 20_000; iteration++) {
             byte[] text = ("    " + createValue(0)).getBytes(UTF_8);
             text[random.nextInt(4, text.length)] =
                     random.nextBoolean() ? (byte) random.nextInt() : likelyBytes[random.nextInt(likelyBytes.length)];
@@ -183,7 +183,7 @@ class JsonReaderTest {
     @ParameterizedTest
     @ValueSource(strings = {"UTF-8", "UTF-16"})
     void anotherReaderReadsAnArrayThatWasSkimmed(String charset) {
-        for (int trial = 0; trial < 500; trial++) {
+        for (int iteration = 0; iteration < 500; iteration++) {
             String array = "[" + createText() + "]";
             byte[] text = ("[[" + createText() + "]," + array + "]").getBytes(Charset.forName(charset));
             JsonReader first = createReader(text);
@@ -232,7 +232,7 @@ class JsonReaderTest {
                         "3.4028235677973366e38",
                         "1.1754943e-38")
                 .forEach(JsonReaderTest::assertNumber);
-        for (int trial = 0; trial < 100_000; trial++) {
+        for (int iteration = 0; iteration < 100_000; iteration++) {
             assertNumber(createNumber());
             float lower = Float.intBitsToFloat(random.nextInt(0x7f7fffff));
             BigDecimal midpoint = new BigDecimal(((double) lower + Math.nextUp(lower)) / 2);

@@ -64,7 +64,7 @@ class FramePropertiesTest {
     @Property(tries = 50, seed = "3")
     void oversizedFrameIsRefusedFromItsPrefix(@ForAll @IntRange(min = Link.MAX_MESSAGE_BYTES + 1) int bodyBytes) {
         EmbeddedChannel channel = createChannel(receiver);
-        channel.writeInbound(encodeStream(List.of()).writeInt(bodyBytes).writeByte(Link.WHOLE));
+        channel.writeInbound(encodeStream(List.of()).writeInt(bodyBytes).writeByte(Link.UNFRAGMENTED));
         assertThat(channel.isOpen()).isFalse();
         channel.finishAndReleaseAll();
     }

@@ -61,7 +61,7 @@ class LinkTest {
     }
 
     @Test
-    void smallMessageOvertakesLargeOneAndBothArriveWhole() throws Exception {
+    void smallMessageOvertakesLargeOneAndBothArriveInFull() throws Exception {
         Link<GatewayMessage> link =
                 dial(Security.LOOPBACK, listen(Security.LOOPBACK)).opened.get();
         byte[] large = new byte[5_000_001];

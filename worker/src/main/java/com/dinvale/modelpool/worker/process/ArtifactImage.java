@@ -38,6 +38,6 @@ public interface ArtifactImage {
         return 0;
     }
 
-    /** Evicts unused artifacts until the disk has room for {@code byteCount} bytes. */
+    /** Evicts unused artifacts until the disk has space for {@code byteCount} bytes. */
     default void freeDiskSpace(long byteCount) {}
 }

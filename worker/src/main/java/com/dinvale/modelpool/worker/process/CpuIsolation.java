@@ -74,7 +74,7 @@ public final class CpuIsolation {
         } else {
             scale = !bindsSlots() && Linux.canRaisePriority() ? CpuRank.Scale.GRADED : CpuRank.Scale.NICE;
         }
-        // The trial needs a thread of its own, which may keep the low priority.
+        // The probe needs a thread of its own, which may keep the low priority.
         promotesThreads = mode == Mode.NONE
                 || CompletableFuture.supplyAsync(
                                 () -> ThreadScheduling.setScheduling(0, false, 1, 0)

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The command line of a model process. */
 public final class ModelCommand {
-    /** What a shared replica takes of the worker's heap, with room for the garbage of loads. */
+    /** What a shared replica takes of the worker's heap, with space for the garbage of loads. */
     private static final long REPLICA_HEAP_BYTES = 8 << 10;
 
     private static final long BASE_HEAP_BYTES = 56 << 20;

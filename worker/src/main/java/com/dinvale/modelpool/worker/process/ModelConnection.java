@@ -60,7 +60,7 @@ final class ModelConnection implements EpollIoHandle {
 
     private @Nullable PartialFrame partialFrame;
 
-    /** A frame whose body one read has not brought whole. */
+    /** A frame whose body one read has not brought in full. */
     private static final class PartialFrame {
         final byte kind;
         final Cost cost;

@@ -4,7 +4,7 @@ import com.dinvale.modelpool.artifact.transfer.WorkerArtifacts;
 
 /** Lends the memory that no replica may need to the images of prefetched artifacts. Confined to the worker's loop. */
 final class ResidentImageMemory implements LoadReservations.Reclaimable {
-    /** The images leave room for what other processes take in between. */
+    /** The images leave space for what other processes take in between. */
     static final long UPDATE_PERIOD_NANOS = 5_000_000_000L;
 
     private final LoadReservations reservations;

@@ -99,7 +99,7 @@ class ModelConnectionTest implements ModelConnection.Listener {
     }
 
     @Test
-    void framesArriveWholeHoweverTheReadsDivideThem() throws Exception {
+    void framesArriveInFullHoweverTheReadsDivideThem() throws Exception {
         List<byte[]> expected = new ArrayList<>();
         ByteBuffer stream = ByteBuffer.allocate(1 << 16);
         for (int index = 0; index < 200; index++) {

@@ -197,7 +197,7 @@ final class FreeCapacitySearch {
             return null;
         }
         ReplicaVersion placed = existing == null ? version : existing.getVersion();
-        Entry.Role role = rollout && model.getRollout().isOnTrial()
+        Entry.Role role = rollout && model.getRollout().isInCanaryStage()
                 ? Entry.Role.EXPENDABLE
                 : inheritsSlots ? Entry.Role.SUCCESSOR : Entry.Role.COUNTED;
         Entry entry = new Entry(node, reserve, placed, ModelState.getArtifact(model.getPolicy(), placed), role);

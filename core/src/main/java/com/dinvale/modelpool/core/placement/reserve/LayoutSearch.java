@@ -47,7 +47,7 @@ final class LayoutSearch {
         REPAIR,
         /** As {@link #REPAIR}, but as if no load had failed. */
         CHECK,
-        /** Non-critical reserves give way without a replacement. */
+        /** Non-critical reserves are preempted without a replacement. */
         PREEMPT,
         /** No model ends with more replicas than it has. */
         COMPACT

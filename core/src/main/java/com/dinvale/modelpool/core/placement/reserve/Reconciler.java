@@ -218,7 +218,7 @@ public final class Reconciler {
     }
 
     private void addSuccessors(TargetLayout layout, ModelState model, boolean moving) {
-        if (!model.getRollout().isOnTrial()
+        if (!model.getRollout().isInCanaryStage()
                 && state.countReplicas(model, replica -> replica.isPinned() && replica.isOutdated()) == 0) {
             setPendingCause(model, Purpose.ROLLOUT, PendingCause.NONE);
         } else if (!moving && !model.isSearchDelayed(Purpose.ROLLOUT, state.getNanos())) {

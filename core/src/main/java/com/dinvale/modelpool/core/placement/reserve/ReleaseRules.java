@@ -30,7 +30,7 @@ final class ReleaseRules {
 
     private static boolean isReplaced(ClusterState state, Replica replica) {
         return state.mustMigrate(replica)
-                || (replica.isOutdated() && !replica.getModel().getRollout().isOnTrial());
+                || (replica.isOutdated() && !replica.getModel().getRollout().isInCanaryStage());
     }
 
     private static @Nullable Replica findSuccessor(ClusterState state, Replica replica) {
@@ -41,14 +41,14 @@ final class ReleaseRules {
                                 other.getModel() == replica.getModel() && other.isPinned() && !other.isOutdated());
     }
 
-    /** Evicts the versions that are not in service, and canaries that must move; pinned ones only from a whole reserve. */
+    /** Evicts the versions that are not in service, and canaries that must move; pinned ones only from a satisfied reserve. */
     private static List<Action> evictUnroutable(ClusterState state, ModelState model) {
         return state
                 .selectReplicas(
                         model,
                         replica -> !model.isHeldCanary()
                                 && !replica.isInService()
-                                && (!replica.isOnTrial() || state.mustMigrate(replica))
+                                && (!replica.isInCanaryStage() || state.mustMigrate(replica))
                                 && (!replica.isProtected()
                                         || state.isReserveSatisfied(model, ReleaseRules::isConfirmed))
                                 && replica.getWorker().isAssignable())

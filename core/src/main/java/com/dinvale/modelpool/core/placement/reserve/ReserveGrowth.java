@@ -183,7 +183,7 @@ final class ReserveGrowth {
         }
         Rollout rollout = model.getRollout();
         int batchCount = (int) Math.ceil(ROLLOUT.batchShare() * reserve.replicaCount() - SLOT_TOLERANCE);
-        int count = !rollout.isOnTrial()
+        int count = !rollout.isInCanaryStage()
                 ? Math.min(batchCount, outdatedCount) - pendingCount
                 : rollout.getPhase() == Rollout.Phase.CANARY ? model.getCanaryCount() - successors.size() : 0;
         if (count <= 0 || shortfall.isCovered()) {

@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each idle model of a large catalog one standby replica and one copy of each artifact on disk, from free room only.
+ * Gives each idle model of a large catalog one standby replica and one copy of each artifact on disk, from free capacity only.
  * The models are visited once, and again only after their own change or one of the workers (journal/cold-starts.md).
  */
 public final class CatalogRules {

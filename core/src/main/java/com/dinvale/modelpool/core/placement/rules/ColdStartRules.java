@@ -87,7 +87,7 @@ public final class ColdStartRules {
         if (!mustWait(request)) {
             WorkerSearch search = searchWorkers(request);
             // A scan takes one position from the busy models at most, and then reuses it.
-            if (isStuck(search) && model.hasLightDemand() && search.getVictims().getFreshCount() == 0) {
+            if (isStuck(search) && model.hasLightDemand() && search.getVictims().getRecentlyLoadedCount() == 0) {
                 search =
                         searchWorkers(createRequest(model, new ReplicaRequest.ColdStart(sinceNanos, limitNanos, true)));
             }
@@ -97,7 +97,7 @@ public final class ColdStartRules {
                     && search.getVictims().isVictimExpected();
             if (awaitsVictim) {
                 victimGapNanos = (state.estimateLoadNanos(model) + LIVENESS.propagationNanos())
-                        / Math.max(1, search.getVictims().getFreshCount());
+                        / Math.max(1, search.getVictims().getRecentlyLoadedCount());
             }
             boolean placed = !search.getActions().isEmpty();
             if (placed || !(awaitsVictim || search.isDeferred() || (stuck && discovering))) {

@@ -74,7 +74,7 @@ public final class DemandRules {
                 0, model.getSlots().getRequiredSlots() - model.getSlots().getSuppliedSlots());
         ReplicaRequest request = new ReplicaRequest(model, ReplicaClass.ELASTIC, Purpose.DEMAND);
         int loadLimit = model.getMaxReplicas()
-                - state.countReplicas(model, replica -> !replica.isRetiring() && !replica.isOnTrial());
+                - state.countReplicas(model, replica -> !replica.isRetiring() && !replica.isInCanaryStage());
         // Promotions need no scan of the workers, and most requests for an idle model need only one.
         WorkerSearch search = new WorkerSearch(state, request, 0);
         boolean covered = search.placeReplicas(shortfall, Integer.MAX_VALUE).isCovered();
@@ -225,7 +225,8 @@ public final class DemandRules {
         if (retiring.getCount() == 0 || !model.hasTarget()) {
             return List.of();
         }
-        List<Replica> retained = state.selectReplicas(model, replica -> !replica.isRetiring() && !replica.isOnTrial());
+        List<Replica> retained =
+                state.selectReplicas(model, replica -> !replica.isRetiring() && !replica.isInCanaryStage());
         long successorCount = retained.stream()
                 .filter(replica -> nowNanos - replica.getCreatedNanos() <= retiring.getMax())
                 .count();
@@ -241,7 +242,7 @@ public final class DemandRules {
 
     private static List<Action> evictExcess(ClusterState state, ModelState model) {
         if (state.getReplicas(model).size() <= model.getMaxReplicas()
-                || model.getRollout().isOnTrial()) {
+                || model.getRollout().isInCanaryStage()) {
             return List.of();
         }
         int count = state.countReplicas(
@@ -265,7 +266,8 @@ public final class DemandRules {
         List<Replica> obsolete = state.selectReplicas(
                 model,
                 replica -> !replica.isPinned()
-                        && (state.mustMigrate(replica) || (!model.getRollout().isOnTrial() && replica.isOutdated())));
+                        && (state.mustMigrate(replica)
+                                || (!model.getRollout().isInCanaryStage() && replica.isOutdated())));
         if (obsolete.isEmpty()) {
             return List.of();
         }
@@ -286,7 +288,7 @@ public final class DemandRules {
                                 && !replica.isEstablished(nowNanos));
         boolean otherServes = replicas.stream()
                 .anyMatch(replica -> replica.isServing()
-                        && !replica.isOnTrial()
+                        && !replica.isInCanaryStage()
                         && !state.mustMigrate(replica)
                         && !(halted && replica.isOutdated()));
         boolean currentServes = demandUnknown
@@ -313,7 +315,7 @@ public final class DemandRules {
                             || replica.isOutdated()
                             || (replica.getWorker().isCordoned() && lacksCapacity)
                             || state.getOccupancy(replica.getWorker()).getSharedSlots() <= 0);
-            // An impaired worker's replica still adds capacity, so it stays while no other worker has room.
+            // An impaired worker's replica still adds capacity, so it stays while no other worker has capacity.
             if (replica.isRetiring()
                     && replica.isReady()
                     && !replica.isOutdated()

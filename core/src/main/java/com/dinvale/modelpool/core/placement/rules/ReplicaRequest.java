@@ -48,7 +48,7 @@ public record ReplicaRequest(
         return isStandby() || purpose == Purpose.LOCALITY;
     }
 
-    /** Returns whether the request is for a held canary, or for a version that has yet to pass its trial. */
+    /** Returns whether the request is for a held canary, or for a version that has yet to pass its canary stage. */
     boolean isCanary() {
         return model.isHeldCanary()
                 || (purpose != Purpose.RESERVE

@@ -60,7 +60,7 @@ public final class VictimSelector {
     /** The most recent requests of a model that counts as rare beside the requesting one. */
     private final double maxRareCount;
 
-    private int freshCount;
+    private int recentlyLoadedCount;
     private boolean idleExpected;
 
     public VictimSelector(ClusterState state, ReplicaRequest request) {
@@ -72,13 +72,13 @@ public final class VictimSelector {
     }
 
     /** Returns how many of the replicas so far can be evicted once they have answered the requests that loaded them. */
-    int getFreshCount() {
-        return freshCount;
+    int getRecentlyLoadedCount() {
+        return recentlyLoadedCount;
     }
 
     /** Returns whether a replica so far may become evictable while the requests of a cold start can wait. */
     boolean isVictimExpected() {
-        return freshCount > 0 || idleExpected;
+        return recentlyLoadedCount > 0 || idleExpected;
     }
 
     /** Returns the eviction of {@code victim} for a replica of {@code model}. */
@@ -265,7 +265,7 @@ public final class VictimSelector {
         if (yields && silentNanos >= pauseNanos) {
             return Kind.RARE;
         }
-        freshCount += requestCount <= RESIDENCY.hysteresis() && readyAgeNanos < 2 * quietNanos ? 1 : 0;
+        recentlyLoadedCount += requestCount <= RESIDENCY.hysteresis() && readyAgeNanos < 2 * quietNanos ? 1 : 0;
         idleExpected |= replica.isReady()
                 && reuse.getLastRequestNanos() - coldStart.sinceNanos() < DEMAND.windowNanos()
                 && (yields ? Math.min(pauseNanos, idleNanos) : idleNanos) - silentNanos
@@ -293,7 +293,7 @@ public final class VictimSelector {
                                     == 0);
         }
         if (model == request.model()) {
-            // An unpinned replica gives way to a successor, unless a busy model would be left without any.
+            // An unpinned replica is preempted by a successor, unless a busy model would be left without any.
             return !request.isStandby()
                     && replica.isOutdated()
                     && !replica.getVersion().equals(request.version())
@@ -311,7 +311,7 @@ public final class VictimSelector {
         return replica.isStandby()
                 || request.isPinned()
                 || (replica.isReady()
-                        && !replica.isOnTrial()
+                        && !replica.isInCanaryStage()
                         && (model.getPriorityRank() <= request.model().getPriorityRank()
                                 || model.isHeldCanary()
                                 || countReplicas(model) > 1)

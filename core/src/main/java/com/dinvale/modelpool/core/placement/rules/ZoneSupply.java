@@ -24,7 +24,7 @@ final class ZoneSupply {
         demandByZone = model.getZoneDemand().computeParts(state.getNanos());
         if (!demandByZone.isEmpty()) {
             for (Replica replica : state.getReplicas(model)) {
-                if (!replica.isStandby() && !replica.isRetiring() && !replica.isOnTrial()) {
+                if (!replica.isStandby() && !replica.isRetiring() && !replica.isInCanaryStage()) {
                     addSlots(replica.getWorker(), state.estimateSlots(replica));
                 }
             }

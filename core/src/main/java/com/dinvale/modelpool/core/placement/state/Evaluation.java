@@ -42,7 +42,7 @@ final class Evaluation {
     private long stableRequestCount;
 
     private long stableErrorCount;
-    /** The stable version has rejected the inputs of this one's trial too, so rejections are no sign of a fault. */
+    /** The stable version has rejected the inputs of this one's canary stage too, so rejections are no sign of a fault. */
     private boolean rejectionsExplained;
     /** When a verdict was first due. The attempts that began earlier must end before it is given. */
     private @Nullable Long dueNanos;
@@ -109,7 +109,7 @@ final class Evaluation {
         return resultCount == 0 && clientErrorCount >= LOADS.failureCount();
     }
 
-    void recordPassedTrial() {
+    void recordPassedCanaryStage() {
         rejectionsExplained = clientErrorCount >= LOADS.failureCount();
     }
 

@@ -223,7 +223,7 @@ public final class ModelState {
         return getReserveSlots() / Math.max(1, getReserveReplicas());
     }
 
-    /** Returns how many replicas a version has during its trial. */
+    /** Returns how many replicas a version has during its canary stage. */
     public int getCanaryCount() {
         return Math.max(
                 1, (int) Math.ceil(PlacementThresholds.ROLLOUT.canaryShare() * getReserveReplicas() - SLOT_TOLERANCE));
@@ -332,9 +332,9 @@ public final class ModelState {
         boolean wasComplete = rollout.getPhase() == Rollout.Phase.COMPLETE;
         boolean stableReplaced = !history.getRecord().getStable().equals(record.getStable());
         history.setRecord(record);
-        // A version that returns to its trial is judged only by the requests that the stable one can repeat.
+        // A version that returns to its canary stage is judged only by the requests that the stable one can repeat.
         if (!rollout.getProgress().getVersion().equals(rollout.getVersion())
-                || (!heldCanary && (wasComplete || stableReplaced) && RolloutRecords.isOnTrial(record))) {
+                || (!heldCanary && (wasComplete || stableReplaced) && RolloutRecords.isInCanaryStage(record))) {
             rollout = startRollout();
         } else if (wasComplete && !next.hasRollout()) {
             rollout.markLoaded();

@@ -131,7 +131,7 @@ public final class ModelTracker {
         for (Replica replica : replicas) {
             // The reserve replaces its own replicas, so a pinned one counts until it is gone.
             if (replica.getWorker().getSilentNanos() < silenceLimitNanos
-                    && !replica.isOnTrial()
+                    && !replica.isInCanaryStage()
                     && (replica.isPinned() || !replica.isRetiring())) {
                 double slots = state.estimateSlots(replica);
                 residentSlots += slots;

@@ -166,7 +166,7 @@ public final class Occupancy {
         }
     }
 
-    /** Returns by how much the replicas exceed the worker's limits; the values are negative while there is room. */
+    /** Returns by how much the replicas exceed the worker's limits; the values are negative while there is capacity. */
     public Footprint computeExcess() {
         return footprint.subtractLimits(worker.getSpec());
     }

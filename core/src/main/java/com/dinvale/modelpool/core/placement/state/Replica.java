@@ -174,12 +174,12 @@ public final class Replica {
 
     /** Returns whether the replica has a version under evaluation beside the one that serves. */
     public boolean isCanary() {
-        return (model.isHeldCanary() || model.getRollout().isOnTrial()) && !isOutdated();
+        return (model.isHeldCanary() || model.getRollout().isInCanaryStage()) && !isOutdated();
     }
 
     /** Returns whether the replica is the canary of a rollout, as opposed to a held one. */
-    public boolean isOnTrial() {
-        return model.getRollout().isOnTrial() && !isOutdated();
+    public boolean isInCanaryStage() {
+        return model.getRollout().isInCanaryStage() && !isOutdated();
     }
 
     /** Returns whether gateways may send any request to the replica's version. No other counts toward the reserve. */
@@ -237,7 +237,7 @@ public final class Replica {
         return threadCount;
     }
 
-    /** Returns whether it runs with an earlier value of {@code threads}, and its worker has no room to load it again. */
+    /** Returns whether it runs with an earlier value of {@code threads}, and its worker has no capacity to load it again. */
     public boolean isReloadBlocked() {
         return reloadBlocked;
     }

@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * {@link RolloutRecord}. This class proposes the next one, and the planner acts on that only once it is committed.
  *
  * <pre>
- * UNCHECKED -> TRIAL      its signature breaks no client of the stable version; a held canary goes no further
- * UNCHECKED -> ROLLING    the same, for an idle model without a reserve, which has no requests for a trial
- * TRIAL     -> ROLLING    it has served its share without more errors than the stable version
+ * UNCHECKED -> CANARY     its signature breaks no client of the stable version; a held canary goes no further
+ * UNCHECKED -> ROLLING    the same, for an idle model without a reserve, which has no requests for a canary stage
+ * CANARY    -> ROLLING    it has served its share without more errors than the stable version
  * ROLLING   -> COMPLETE   its reported replicas cover the reserve, and no other version has any
  * COMPLETE  -> UNCHECKED  its first requests all fail, so it is compared with the stable version after all
  * any       -> HALTED     it fails, and the record still has a stable version
@@ -88,7 +88,7 @@ public final class Rollout {
     /** When the model, which has no reserve, was last seen idle during this rollout. */
     private @Nullable Long idleNanos;
     /** The model was idle until a moment ago. Its first requests after a change should get the new version. */
-    private boolean skipsTrial;
+    private boolean skipsCanaryStage;
     /** The version, which needs no stored record, has loaded under this leader. */
     private boolean loadedWithoutRecord;
 
@@ -117,7 +117,7 @@ public final class Rollout {
 
     public Phase getPhase() {
         return switch (getProgress().getStage()) {
-            case UNCHECKED, TRIAL -> held ? Phase.HELD : replacing ? Phase.CANARY : Phase.LOADING;
+            case UNCHECKED, CANARY -> held ? Phase.HELD : replacing ? Phase.CANARY : Phase.LOADING;
             case ROLLING -> loadedWithoutRecord ? Phase.COMPLETE : replacing ? Phase.ROLLING : Phase.LOADING;
             case COMPLETE -> Phase.COMPLETE;
             case HALTED, UNRECOGNIZED -> Phase.HALTED;
@@ -164,9 +164,9 @@ public final class Rollout {
                 : held ? NO_VERSION : history.getRecord().getStable();
     }
 
-    /** Returns the version for replicas that are needed now. Until the new one has passed its trial, it is the stable one. */
+    /** Returns the version for replicas that are needed now. Until the new one has passed its canary stage, it is the stable one. */
     public ReplicaVersion getSafeVersion() {
-        return isOnTrial() ? history.getRecord().getStable() : getTargetVersion();
+        return isInCanaryStage() ? history.getRecord().getStable() : getTargetVersion();
     }
 
     /** Returns the version for a missing part of the reserve. A larger one that is still rolling may not fit beside the other reserves. */
@@ -185,20 +185,20 @@ public final class Rollout {
         return getPhase() == Phase.CANARY || (getPhase() == Phase.ROLLING && !awaitingReserve);
     }
 
-    /** Returns whether this is the rollout of the active version, and that has yet to pass its trial. */
-    public boolean isOnTrial() {
-        return !held && RolloutRecords.isOnTrial(history.getRecord()) && !isRestoringStable();
+    /** Returns whether this is the rollout of the active version, and that has yet to pass its canary stage. */
+    public boolean isInCanaryStage() {
+        return !held && RolloutRecords.isInCanaryStage(history.getRecord()) && !isRestoringStable();
     }
 
     /** Returns whether the stable version must load, even without requests, because this leader has not seen its signature. */
     public boolean needsStableReplica() {
-        return isOnTrial()
+        return isInCanaryStage()
                 && getProgress().getStage() == Stage.UNCHECKED
                 && !isReturn()
                 && findStableSignature() == null;
     }
 
-    /** Returns whether the trial waits until the stable version has replaced one that was undone or superseded, or has failed. */
+    /** Returns whether the canary stage waits until the stable version has replaced one that was undone or superseded, or has failed. */
     private boolean isRestoringStable() {
         RolloutRecord record = history.getRecord();
         return !held
@@ -289,17 +289,17 @@ public final class Rollout {
         boolean resultRequired = evaluation.isResultRequired(getProgress().getResultRequired());
         getProgress(next).setResultRequired(resultRequired);
         if (stage == Stage.UNCHECKED && isSignatureChecked(replicas)) {
-            boolean promoted = skipsTrial && !resultRequired;
+            boolean promoted = skipsCanaryStage && !resultRequired;
             return promoted && finished
                     ? recordCompletion(next, policy)
-                    : setStage(next, promoted ? Stage.ROLLING : Stage.TRIAL).build();
+                    : setStage(next, promoted ? Stage.ROLLING : Stage.CANARY).build();
         }
         // The other gateways' requests may be evidence enough.
         boolean uninformed =
                 !replicas.missingEvidence().isEmpty() && evaluation.countRequests() < ROLLOUT.sufficientRequestCount();
         boolean soaking = !held
                 && !uninformed
-                && (stage == Stage.TRIAL ? replicas.soakNanos() >= 0 : stage == Stage.ROLLING && finished);
+                && (stage == Stage.CANARY ? replicas.soakNanos() >= 0 : stage == Stage.ROLLING && finished);
         if (!soaking || stage != soakStage) {
             soakStage = stage;
             soakStartNanos = null;
@@ -316,7 +316,7 @@ public final class Rollout {
         outgoingVacated =
                 replicas.countReady(record.getStable()) > 0 && Collections.disjoint(loaded, record.getOutgoingList());
         // Nothing else would load such a model, and its next requests would find the rollout not yet begun.
-        boolean idleOnDemand = isOnTrial()
+        boolean idleOnDemand = isInCanaryStage()
                 && replicas.idle()
                 && replicas.missingEvidence().isEmpty()
                 && ModelState.getReserveReplicas(policy) == 0
@@ -325,9 +325,9 @@ public final class Rollout {
         if (idleOnDemand) {
             idleNanos = nowNanos;
         }
-        skipsTrial = unchecked && idleNanos != null && nowNanos - idleNanos < ROLLOUT.maxSoakNanos();
+        skipsCanaryStage = unchecked && idleNanos != null && nowNanos - idleNanos < ROLLOUT.maxSoakNanos();
         boolean loadsAtOnce = unchecked
-                ? skipsTrial && !needsStableReplica()
+                ? skipsCanaryStage && !needsStableReplica()
                 : idleOnDemand && !getProgress().getResultRequired();
         boolean replaced = loaded.stream().allMatch(version::equals);
         boolean loadedAlone = replaced && replicas.soakNanos() >= 0 && !replicas.loading();
@@ -337,8 +337,8 @@ public final class Rollout {
                 && history.getServingVersions().size() > 1;
         replacing = !replaced
                 || awaitingReserve
-                || (isOnTrial() && (replicas.unloadable() || loadsAtOnce))
-                || ((replacing || isOnTrial()) && !loaded.isEmpty());
+                || (isInCanaryStage() && (replicas.unloadable() || loadsAtOnce))
+                || ((replacing || isInCanaryStage()) && !loaded.isEmpty());
         waitReason = awaitingReserve
                 ? "the reserve lacks " + replicas.missingPinnedCount()
                         + " ready replicas of the new version; add workers, or lower reserve.replicas"
@@ -348,8 +348,8 @@ public final class Rollout {
 
     /** Removal is final: a replica of the version that is reported afterwards serves nothing and is evicted. */
     private void retainOutgoing(RolloutRecord.Builder next, Observation replicas) {
-        // An outgoing version delays the trial until the stable one is ready, so it is not retained for an unloadable
-        // one.
+        // An outgoing version delays the canary stage until the stable one is ready, so it is not retained for an
+        // unloadable one.
         boolean retainsUnreported = replicas.missingPinnedCount() > 0 && !(next.hasStable() && replicas.unloadable());
         next.clearOutgoing()
                 .addAllOutgoing(history.getRecord().getOutgoingList().stream()
@@ -362,7 +362,7 @@ public final class Rollout {
 
     /**
      * Judges a version that has completed without a result. Failed requests alone do not halt it, because no other version
-     * has had the same inputs: the stable version returns, and the trial that was skipped decides.
+     * has had the same inputs: the stable version returns, and the canary stage that was skipped decides.
      */
     private RolloutRecord judgeFirstRequests(RolloutRecord.Builder next, Observation replicas, ModelPolicy policy) {
         if (history.hasResult(version)) {
@@ -399,16 +399,17 @@ public final class Rollout {
                     .forEach(ProvenVersion.Builder::clearUnconfirmed);
             return next.build();
         }
-        // Rejections may be the inputs' fault. They count only in a trial, which repeats them on the earlier version.
-        boolean bothReject = record.getActive().getStage() == Stage.TRIAL && evaluation.hasOnlySharedRejections();
+        // Rejections may be the inputs' fault. They count only in a canary stage, which repeats them on the earlier
+        // version.
+        boolean bothReject = record.getActive().getStage() == Stage.CANARY && evaluation.hasOnlySharedRejections();
         if (!bothReject && !history.hasOnlyFailed(stable)) {
             return null;
         }
         RolloutRecord.Builder next = RecordChanges.retainProven(record, other -> !other.equals(stable))
                 .setStable(rollback)
                 .addOutgoing(stable);
-        // What the trial has compared so far shows nothing.
-        if (RolloutRecords.isOnTrial(record)) {
+        // What the canary stage has compared so far shows nothing.
+        if (RolloutRecords.isInCanaryStage(record)) {
             next.getActiveBuilder().setStage(Stage.UNCHECKED);
         }
         return next.build();
@@ -429,10 +430,10 @@ public final class Rollout {
         return switch (verdict.kind()) {
             case FAILED -> recordHalt(next, replicas, verdict.reason());
             case PASSED -> {
-                if (!isOnTrial()) {
+                if (!isInCanaryStage()) {
                     yield recordCompletion(next, policy);
                 }
-                evaluation.recordPassedTrial();
+                evaluation.recordPassedCanaryStage();
                 yield setStage(next, Stage.ROLLING).build();
             }
             case PENDING -> {
@@ -444,7 +445,7 @@ public final class Rollout {
 
     private long computeRequiredSoakNanos(boolean idle) {
         long requestCount = evaluation.countRequests();
-        if (!isOnTrial()) {
+        if (!isInCanaryStage()) {
             // A canary without a slot, or with a share of very few requests, may have had none.
             return requestCount > 0 || idle ? 0 : ROLLOUT.maxSoakNanos();
         }
@@ -478,7 +479,7 @@ public final class Rollout {
     private boolean isSignatureChecked(Observation replicas) {
         return history.findSignature(version) != null
                 // The signature may be known from an earlier attempt, which shows nothing about this one's load.
-                && (!skipsTrial || replicas.soakNanos() >= 0)
+                && (!skipsCanaryStage || replicas.soakNanos() >= 0)
                 && (isReturn() || replicas.unloadable() || findStableSignature() != null);
     }
 
@@ -496,7 +497,7 @@ public final class Rollout {
     }
 
     private RolloutRecord recordHalt(RolloutRecord.Builder next, Observation replicas, String reason) {
-        // It has passed its trial with results, and the model would be down until the stable version has loaded.
+        // It has passed its canary stage with results, and the model would be down until the stable version has loaded.
         if (getProgress().getStage() == Stage.ROLLING && history.hasResult(version) && holdsMostReplicas(replicas)) {
             next.addOutgoing(version);
         }

@@ -203,7 +203,7 @@ public final class RolloutTracker {
 
     /** Follows the rules of a round, which find out whether the model's rollout is blocked. */
     public void updateRouting(ModelState model) {
-        if (model.getRollout().isOnTrial()) {
+        if (model.getRollout().isInCanaryStage()) {
             publishRouting(model);
         }
     }
@@ -212,7 +212,8 @@ public final class RolloutTracker {
         ModelRouting previous = model.getHistory().findRouting();
         ModelRouting.Builder next =
                 RolloutRecords.createRouting(model.getPolicy()).setTerm(term);
-        if (model.getRollout().isOnTrial() && model.getPendingCause(Purpose.ROLLOUT) == PendingCause.NO_CAPACITY) {
+        if (model.getRollout().isInCanaryStage()
+                && model.getPendingCause(Purpose.ROLLOUT) == PendingCause.NO_CAPACITY) {
             next.setStoppedDigest(model.getPolicy().getActiveDigest());
         }
         if (previous != null

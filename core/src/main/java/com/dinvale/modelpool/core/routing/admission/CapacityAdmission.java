@@ -38,7 +38,7 @@ public final class CapacityAdmission {
     /** Of the requests since every replica became backed up. */
     private final ArrivalDispersion arrivals = new ArrivalDispersion();
 
-    private final TrialBudget trials;
+    private final ProbeBudget probeBudget;
     private final CpuClaim claim;
 
     /** Null unless the last selection has found no replica, and has passed over this machine for lack of CPU time. */
@@ -84,7 +84,7 @@ public final class CapacityAdmission {
         this.loads = loads;
         this.occupancy = occupancy;
         this.refusals = refusals;
-        trials = new TrialBudget(model);
+        probeBudget = new ProbeBudget(model);
         this.claim = claim;
         measuredNanos = model.gateway.scheduler.getNanos() - THRESHOLDS.recheckNanos();
         claimedNanos = measuredNanos;
@@ -111,7 +111,7 @@ public final class CapacityAdmission {
         if (remainingNanos <= 0
                 || (executionNanos > remainingNanos
                         && !claimMeasurement(nowNanos)
-                        && !(idle && trials.tryWithdraw(nowNanos)))) {
+                        && !(idle && probeBudget.tryWithdraw(nowNanos)))) {
             return refuse("needs " + formatMillis(executionNanos) + " per request, but the deadline leaves "
                     + formatMillis(remainingNanos));
         }
@@ -209,7 +209,7 @@ public final class CapacityAdmission {
         return limitingMachine != null;
     }
 
-    /** Makes the machine that limits the waiting calls dispatch them when it has room. */
+    /** Makes the machine that limits the waiting calls dispatch them when it has capacity. */
     public void awaitTurn(long nowNanos) {
         if (limitingMachine != null) {
             limitingMachine.awaitTurn(claim, nowNanos);
@@ -231,8 +231,8 @@ public final class CapacityAdmission {
         return replicas.hasReplica(digest) || checkLoad(digest, remainingNanos, nowNanos) == null;
     }
 
-    public void recordTrialTimeout(long nowNanos) {
-        trials.recordTimeout(nowNanos);
+    public void recordProbeTimeout(long nowNanos) {
+        probeBudget.recordTimeout(nowNanos);
     }
 
     /** A worker's full queue takes {@code queueNanos}, and {@code foreignCount} requests wait at the other gateways. */
@@ -244,10 +244,10 @@ public final class CapacityAdmission {
                         + foreignCount * model.getExecutionNanos() / Math.max(1, replicas.countSlots(queueDigest));
     }
 
-    /** {@code trial}: the attempt had less time than the mean execution. */
-    public void recordMeasurement(boolean trial, long nowNanos) {
-        if (trial) {
-            trials.recordResult();
+    /** {@code admissionProbe}: the attempt had less time than the mean execution. */
+    public void recordMeasurement(boolean admissionProbe, long nowNanos) {
+        if (admissionProbe) {
+            probeBudget.recordResult();
         }
         completedCount++;
         measuredNanos = nowNanos;
@@ -373,9 +373,9 @@ public final class CapacityAdmission {
         if (activeDigest.isEmpty()) {
             return refuse("has no approved digest");
         }
-        String obstacle = digest.isEmpty() ? null : model.getRoles().findLoadObstacle(digest);
-        if (obstacle != null) {
-            return refuse("has no replica of " + digest + "; " + obstacle);
+        String refusalReason = digest.isEmpty() ? null : model.getRoles().findLoadRefusalReason(digest);
+        if (refusalReason != null) {
+            return refuse("has no replica of " + digest + "; " + refusalReason);
         }
         if (policy.hasMaxReplicas() && policy.getMaxReplicas() == 0) {
             return refuse("has max_replicas 0");

@@ -28,7 +28,7 @@ public final class Occupancy {
         }
     }
 
-    /** Returns why the model may not add a request, or null if it may. One that {@code overtakes} others finds room that those leave. */
+    /** Returns why the model may not add a request, or null if it may. One that {@code overtakes} others finds capacity that those leave. */
     @Nullable
     String describeExcess(boolean critical, boolean overtakes) {
         double scale = overtakes ? 1.25 : 1;

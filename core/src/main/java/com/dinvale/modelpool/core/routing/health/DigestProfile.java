@@ -38,22 +38,22 @@ public final class DigestProfile {
         return (long) (THRESHOLDS.lateFactor() * (double) serviceTime.getMeanNanos()) + THRESHOLDS.timerSlackNanos();
     }
 
-    /** Returns the pace of an execution that has received {@code cpuNanos} in {@code elapsedNanos}. */
-    public Pace classifyPace(long elapsedNanos, long cpuNanos) {
+    /** Returns the latency class of an execution that has received {@code cpuNanos} in {@code elapsedNanos}. */
+    public LatencyClass classifyLatency(long elapsedNanos, long cpuNanos) {
         if (elapsedNanos <= getLateNanos()) {
-            return Pace.TIMELY;
+            return LatencyClass.TIMELY;
         }
         return (double) elapsedNanos > THRESHOLDS.lateFactor() * (double) convertToServiceNanos(cpuNanos)
-                ? Pace.STALLED
-                : Pace.LATE;
+                ? LatencyClass.STALLED
+                : LatencyClass.LATE;
     }
 
-    /** Records the pace of an execution on {@code workerId} that has ended or is late. */
-    public void recordReport(String workerId, Pace pace, long nowNanos) {
-        if (pace == Pace.TIMELY) {
+    /** Records the latency class of an execution on {@code workerId} that has ended or is late. */
+    public void recordReport(String workerId, LatencyClass latencyClass, long nowNanos) {
+        if (latencyClass == LatencyClass.TIMELY) {
             timelyNanos = nowNanos;
             stallNanosByWorker.clear();
-        } else if (pace == Pace.STALLED) {
+        } else if (latencyClass == LatencyClass.STALLED) {
             stallNanosByWorker.putLast(workerId, nowNanos);
             if (stallNanosByWorker.size() > MIN_STALLED_PEERS + 1) {
                 stallNanosByWorker.pollFirstEntry();

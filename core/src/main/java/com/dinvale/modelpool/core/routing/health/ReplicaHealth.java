@@ -61,12 +61,15 @@ public final class ReplicaHealth {
         return avoidanceNanos > 0;
     }
 
-    public void recordPace(Pace pace) {
-        slowEvidence = Math.clamp(slowEvidence + peers.recordLateness(pace != Pace.TIMELY), 0, SLOW_EVIDENCE);
+    public void recordLatencyClass(LatencyClass latencyClass) {
+        slowEvidence =
+                Math.clamp(slowEvidence + peers.recordLateness(latencyClass != LatencyClass.TIMELY), 0, SLOW_EVIDENCE);
         if (slowEvidence == 0) {
             avoidanceNanos = 0;
         } else if (slowEvidence == SLOW_EVIDENCE && !slow) {
-            long minNanos = pace == Pace.STALLED ? THRESHOLDS.stallAvoidanceNanos() : THRESHOLDS.firstAvoidanceNanos();
+            long minNanos = latencyClass == LatencyClass.STALLED
+                    ? THRESHOLDS.stallAvoidanceNanos()
+                    : THRESHOLDS.firstAvoidanceNanos();
             avoidanceNanos = Math.clamp(2 * avoidanceNanos, minNanos, THRESHOLDS.maxAvoidanceNanos());
             // The jitter spreads the probations of replicas that became slow together.
             model.gateway.scheduler.schedule(

@@ -52,7 +52,7 @@ final class ConcurrencyLimit {
         return isActive() ? (int) Math.max(floor, limit) : 0;
     }
 
-    boolean hasRoom() {
+    boolean hasCapacity() {
         return inFlightCount + 1 <= Math.max(floor, limit);
     }
 
@@ -73,13 +73,13 @@ final class ConcurrencyLimit {
     /** {@code pressure} has held for {@code periods}. A new limit starts at {@code initialLimit}. */
     void applyPressure(double pressure, double periods, int initialLimit) {
         double step = GAIN * (1 - pressure / target) * periods;
-        lowPressurePeriods = 2 * pressure > target ? 0 : lowPressurePeriods + (hasRoom() ? 0 : periods);
+        lowPressurePeriods = 2 * pressure > target ? 0 : lowPressurePeriods + (hasCapacity() ? 0 : periods);
         if (pressure > target) {
             // Further below the attempts in flight, it would shed no sooner, and would only take longer to recover.
             double minLimit = Math.clamp(inFlightCount / 2.0, 1, limit);
             limit = Math.max(minLimit, (isActive() ? limit : initialLimit) * Math.exp(step));
             unusedPeriods = 0;
-        } else if (!hasRoom()) {
+        } else if (!hasCapacity()) {
             step *= Math.clamp(lowPressurePeriods, 1, MAX_ACCELERATION);
             // The added part makes the limits of competing gateways converge.
             limit = (Math.max(floor, limit) + step) * Math.exp(step);

@@ -154,7 +154,7 @@ public final class MachineLimiter {
     }
 
     private boolean isOpen(int rank) {
-        return limits[rank].hasRoom() && !isOutranked(rank);
+        return limits[rank].hasCapacity() && !isOutranked(rank);
     }
 
     private boolean isOutranked(int rank) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * For models that run on shared slots: starts an attempt on an idle slot, or queues it where the backlog is least.
  *
  * <p>Every reply reports the worker's backlog, so a gateway knows most about the replicas that answered it last. It
- * prefers those that reported an idle slot, then those with room in a shallow queue, and samples the others. Each
+ * prefers those that reported an idle slot, then those with capacity in a shallow queue, and samples the others. Each
  * gateway thus refills the slots that it has just vacated, and the gateways divide the pool without communicating.
  */
 sealed class BacklogStrategy implements DispatchStrategy permits SubsetStrategy {

@@ -254,22 +254,22 @@ public final class ReplicaSelector {
     /** Creates the criteria of a request for {@code digest}, or for the serving versions if it is empty. */
     public ReplicaCriteria createCriteria(String digest, CpuClaim claim, RequestRank rank) {
         double heldShare = model.getPolicy().getCanaryPercent() / 100;
-        double trialShare = 0;
+        double canaryShare = 0;
         for (Group group : groups.values()) {
-            if (group.role == Role.TRIAL && matchesDigest(group, digest)) {
-                // A model with few requests may have no second one during the trial.
-                trialShare = !group.offered
+            if (group.role == Role.CANARY && matchesDigest(group, digest)) {
+                // A model with few requests may have no second one during the canary stage.
+                canaryShare = !group.offered
                         ? 1
                         : Math.clamp(
                                 (double) group.replicas.size() / (group.replicas.size() + servingCount),
                                 1.0 / THRESHOLDS.activeDigestInterval(),
-                                THRESHOLDS.maxTrialShare());
+                                THRESHOLDS.maxCanaryShare());
                 group.offered = true;
             }
         }
         return new ReplicaCriteria(
                 digest,
-                drawShare(heldShare) ? Role.HELD : drawShare(trialShare) ? Role.TRIAL : Role.SERVING,
+                drawShare(heldShare) ? Role.HELD : drawShare(canaryShare) ? Role.CANARY : Role.SERVING,
                 claim,
                 rank);
     }
@@ -374,7 +374,7 @@ public final class ReplicaSelector {
         String digest = model.getPolicy().getActiveDigest();
         return criteria.getRefusalCount() == 0
                         && model.gateway.random.nextInt(THRESHOLDS.activeDigestInterval()) == 0
-                        && model.getRoles().findLoadObstacle(digest) == null
+                        && model.getRoles().findLoadRefusalReason(digest) == null
                 ? sampleGroups(group -> group.role == Role.SERVING && matchesDigest(group, digest), criteria, nowNanos)
                 : null;
     }

@@ -44,7 +44,7 @@ package com.dinvale.modelpool.core.routing.state;
  * @param maxStandardRefusals the same for a standard request; six gained nothing
  * @param refusalWeight the weight of one reply in a slot's refusal rate
  * @param waitSlackDivisor a queued critical attempt accepts the service time over this beyond its expected wait
- * @param maxTrialShare the most of the requests that a rollout's canary gets, however few replicas serve
+ * @param maxCanaryShare the most of the requests that a rollout's canary gets, however few replicas serve
  * @param activeDigestInterval one request in this many is offered to the active digest, so that a rollout can judge it
  * @param sampleCount replicas that a selection compares, which makes its cost independent of the pool's size
  * @param minPoolCount the fewest queue positions, subset replicas or scanned candidates that chance rarely exhausts
@@ -98,7 +98,7 @@ public record RoutingThresholds(
         int maxStandardRefusals,
         double refusalWeight,
         int waitSlackDivisor,
-        double maxTrialShare,
+        double maxCanaryShare,
         int activeDigestInterval,
         int sampleCount,
         int minPoolCount,
@@ -154,7 +154,7 @@ public record RoutingThresholds(
             /* maxStandardRefusals= */ 3,
             /* refusalWeight= */ 0.125,
             /* waitSlackDivisor= */ 16,
-            /* maxTrialShare= */ 0.25,
+            /* maxCanaryShare= */ 0.25,
             /* activeDigestInterval= */ 16,
             /* sampleCount= */ 8,
             /* minPoolCount= */ 32,

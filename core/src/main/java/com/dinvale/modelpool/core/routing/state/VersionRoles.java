@@ -19,7 +19,7 @@ public record VersionRoles(ModelPolicy policy, ModelRouting routing) {
         /** It may get any request. */
         SERVING,
         /** It gets a share of the requests, for a rollout. */
-        TRIAL,
+        CANARY,
         /** It gets the held canary's percentage. */
         HELD,
         /** It gets only the requests that name its digest. */
@@ -34,7 +34,7 @@ public record VersionRoles(ModelPolicy policy, ModelRouting routing) {
         if (held && RolloutRecords.matchesVersion(version, routing.getCanary())) {
             return Role.HELD;
         }
-        return isCandidate(version) && version.getDigest().equals(policy.getActiveDigest()) ? Role.TRIAL : Role.NONE;
+        return isCandidate(version) && version.getDigest().equals(policy.getActiveDigest()) ? Role.CANARY : Role.NONE;
     }
 
     /** Returns whether a rollout has yet to prove {@code version}, which may be serving already. */
@@ -52,7 +52,7 @@ public record VersionRoles(ModelPolicy policy, ModelRouting routing) {
     }
 
     /** Returns why the leader will load no replica of {@code digest} for a request that names it, or null if it may. */
-    public @Nullable String findLoadObstacle(String digest) {
+    public @Nullable String findLoadRefusalReason(String digest) {
         if (digest.equals(listServing().getFirst().getDigest())) {
             return null;
         }

@@ -58,7 +58,7 @@ public abstract class RequestCodec {
     /** Exceeds the names and parameters that may follow the tensors of a batch. */
     private static final int MAX_RECORD_BYTES = 4 << 20;
 
-    /** The allocator pools buffers of this size, and takes much larger ones from fresh pages. */
+    /** The allocator pools buffers of this size, and takes much larger ones from new pages. */
     private static final int REPLY_CHUNK_BYTES = 256 << 10;
 
     /** Longer names of requested outputs wait in direct memory. */
@@ -228,7 +228,7 @@ public abstract class RequestCodec {
     }
 
     /**
-     * Returns a buffer, which the caller must release, with {@code prefixBytes} of room and then the body of the response
+     * Returns a buffer, which the caller must release, with {@code prefixBytes} of space and then the body of the response
      * for the output {@code batch}.
      */
     public final ByteBuf encodeReply(String digest, ByteBuf batch, int prefixBytes, ByteBufAllocator allocator) {

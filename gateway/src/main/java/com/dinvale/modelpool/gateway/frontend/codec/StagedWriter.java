@@ -36,7 +36,7 @@ class StagedWriter {
         return target;
     }
 
-    /** Makes room for {@code byteCount} bytes in {@link #staged}. */
+    /** Makes space for {@code byteCount} bytes in {@link #staged}. */
     final void reserveBytes(int byteCount) {
         if (staged.length - stagedCount < byteCount) {
             flush();

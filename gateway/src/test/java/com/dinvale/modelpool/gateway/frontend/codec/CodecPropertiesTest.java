@@ -193,7 +193,7 @@ class CodecPropertiesTest {
         Random random = new Random(seed);
         List<Tensor> tensors = createTensors(random, raw);
         byte[] valid = json ? createJsonRequest(tensors) : createGrpcRequest(tensors, raw);
-        for (int trial = 0; trial < (valid.length < 2000 ? 100 : 2); trial++) {
+        for (int iteration = 0; iteration < (valid.length < 2000 ? 100 : 2); iteration++) {
             byte[] mutated =
                     Arrays.copyOf(valid, random.nextInt(8) == 0 ? 1 + random.nextInt(valid.length) : valid.length);
             for (int count = 1 + random.nextInt(3); count > 0; count--) {

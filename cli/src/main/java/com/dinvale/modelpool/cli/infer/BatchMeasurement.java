@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Joins a user's requests as a worker would, checks that each keeps its result, and times batches of growing sizes. It
  * needs no change of the pool. Equal results are evidence that rows are independent, and no proof.
  */
-final class BatchTrial {
+final class BatchMeasurement {
     private static final int MAX_REQUEST_COUNT = 128;
     private static final int MAX_DISTINCT_COUNT = 8;
     private static final int MAX_BATCH_BYTES = 4 << 20;
@@ -52,7 +52,7 @@ final class BatchTrial {
     private final List<List<Tensor>> inputs = new ArrayList<>();
     private final List<List<Tensor>> expectedOutputs = new ArrayList<>();
 
-    BatchTrial(RequestTimer timer, InferenceRequest first) {
+    BatchMeasurement(RequestTimer timer, InferenceRequest first) {
         this.timer = timer;
         this.first = first;
         rowCount = TensorRows.countRows(first.inputs());
@@ -69,13 +69,15 @@ final class BatchTrial {
     }
 
     /** Takes about {@code duration}, and sends no batch that it expects to take more than {@code maxBatchMillis}. */
-    Result runTrial(Duration duration, double maxBatchMillis) throws InterruptedException {
+    Result runMeasurement(Duration duration, double maxBatchMillis) throws InterruptedException {
         if (rowCount == 0) {
             return new Result(false, "the inputs have no common first dimension");
         }
         if (inputs.size() == 1) {
             // Equal rows would hide a dependence on their mean.
-            addInputs(first.inputs().stream().map(BatchTrial::rotateElements).toList());
+            addInputs(first.inputs().stream()
+                    .map(BatchMeasurement::rotateElements)
+                    .toList());
         }
         try {
             for (List<Tensor> each : inputs) {

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-class BatchTrialTest {
+class BatchMeasurementTest {
     private static final int WIDTH = 3;
 
     private static List<Tensor> createRows(double... values) {
@@ -26,8 +26,8 @@ class BatchTrialTest {
     }
 
     /** A request takes 1 ms, and {@code rowMillis} for each row. */
-    private static BatchTrial.Result runTrial(UnaryOperator<double[]> model, double rowMillis, double maxBatchMillis)
-            throws InterruptedException {
+    private static BatchMeasurement.Result runMeasurement(
+            UnaryOperator<double[]> model, double rowMillis, double maxBatchMillis) throws InterruptedException {
         RequestTimer timer = request -> {
             Tensor input = request.inputs().getFirst();
             double[] values = new double[input.getByteCount() / Double.BYTES];
@@ -35,8 +35,8 @@ class BatchTrialTest {
             return new RequestTimer.Sample(
                     createRows(model.apply(values)), 1 + rowMillis * (double) input.getShape()[0]);
         };
-        return new BatchTrial(timer, InferenceRequest.create("model", createRows(1, 2, 7), Duration.ofSeconds(1)))
-                .runTrial(Duration.ZERO, maxBatchMillis);
+        return new BatchMeasurement(timer, InferenceRequest.create("model", createRows(1, 2, 7), Duration.ofSeconds(1)))
+                .runMeasurement(Duration.ZERO, maxBatchMillis);
     }
 
     @Test
@@ -44,15 +44,15 @@ class BatchTrialTest {
         UnaryOperator<double[]> rounding = values ->
                 Arrays.stream(values).map(value -> value + 1e-7 * values.length).toArray();
 
-        assertThat(runTrial(rounding, 0.1, 1000).maxBatchSize()).isEqualTo(32);
-        assertThat(runTrial(rounding, 0.1, 3).maxBatchSize()).isEqualTo(8);
-        assertThat(runTrial(rounding, 20, 1000))
+        assertThat(runMeasurement(rounding, 0.1, 1000).maxBatchSize()).isEqualTo(32);
+        assertThat(runMeasurement(rounding, 0.1, 3).maxBatchSize()).isEqualTo(8);
+        assertThat(runMeasurement(rounding, 20, 1000))
                 .matches(result -> Boolean.TRUE.equals(result.independent()) && result.maxBatchSize() == 1);
     }
 
     @Test
     void findsRowsThatDependOnEachOtherFromOneRequest() throws InterruptedException {
-        BatchTrial.Result result = runTrial(
+        BatchMeasurement.Result result = runMeasurement(
                 values -> Arrays.stream(values).map(value -> value - values[0]).toArray(), 0, 1000);
 
         assertThat(result.independent()).isFalse();
@@ -62,7 +62,8 @@ class BatchTrialTest {
 
     @Test
     void findsOutputsWithoutRowsAndModelsThatRejectABatch() throws InterruptedException {
-        assertThat(runTrial(values -> Arrays.copyOf(values, WIDTH), 0, 1000).explanation())
+        assertThat(runMeasurement(values -> Arrays.copyOf(values, WIDTH), 0, 1000)
+                        .explanation())
                 .contains("does not have one row for each row");
         UnaryOperator<double[]> fixed = values -> {
             if (values.length > WIDTH) {
@@ -70,15 +71,15 @@ class BatchTrialTest {
             }
             return values;
         };
-        assertThat(runTrial(fixed, 0, 1000).explanation()).contains("expected [1, 3]");
+        assertThat(runMeasurement(fixed, 0, 1000).explanation()).contains("expected [1, 3]");
     }
 
     @Test
     void advisesMoreThreadsOnlyForAClearGain() {
-        assertThat(ThreadTrial.selectThreads(new TreeMap<>(Map.of(1, 20.0, 2, 12.0, 4, 11.0)))
+        assertThat(ThreadMeasurement.selectThreads(new TreeMap<>(Map.of(1, 20.0, 2, 12.0, 4, 11.0)))
                         .threadCount())
                 .isEqualTo(2);
-        assertThat(ThreadTrial.selectThreads(new TreeMap<>(Map.of(1, 20.0, 4, 19.0)))
+        assertThat(ThreadMeasurement.selectThreads(new TreeMap<>(Map.of(1, 20.0, 4, 19.0)))
                         .threadCount())
                 .isEqualTo(1);
     }

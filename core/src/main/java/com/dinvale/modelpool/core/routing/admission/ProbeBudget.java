@@ -5,11 +5,11 @@ import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHO
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 
 /**
- * Limits trials: requests that are admitted although the model's mean execution time exceeds their timeout, because they may be
+ * Limits probes: requests that are admitted although the model's mean execution time exceeds their timeout, because they may be
  * smaller than its others. One is due after {@code recheckNanos} of refusals, and more are admitted until one times out.
  */
-final class TrialBudget {
-    /** A program may go on computing a request that has timed out. Such trials take one slot for 1 in this many executions. */
+final class ProbeBudget {
+    /** A program may go on computing a request that has timed out. Such probes take one slot for 1 in this many executions. */
     private static final int BACKOFF_EXECUTIONS = 10;
 
     private final ModelContext model;
@@ -18,7 +18,7 @@ final class TrialBudget {
     private long refusingSinceNanos;
     private long backoffEndNanos;
 
-    TrialBudget(ModelContext model) {
+    ProbeBudget(ModelContext model) {
         this.model = model;
         backoffEndNanos = model.gateway.scheduler.getNanos();
     }
@@ -33,13 +33,13 @@ final class TrialBudget {
         }
         refusing = nowNanos - refusingSinceNanos < THRESHOLDS.recheckNanos() || backoffEndNanos - nowNanos > 0;
         if (!refusing) {
-            // The trial counts as failed until it gives a result.
+            // The probe counts as failed until it gives a result.
             recordTimeout(nowNanos);
         }
         return !refusing;
     }
 
-    /** A trial has given a result in time. */
+    /** A probe has given a result in time. */
     void recordResult() {
         balance = Math.min(balance + 2, THRESHOLDS.minPoolCount());
     }

@@ -15,10 +15,10 @@ import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 
 /** Encodes the replies that the proxy gives itself, as a gateway would. */
-final class OwnReplies {
+final class LocalReplies {
     static final String GRPC_CONTENT_TYPE = "application/grpc";
 
-    private OwnReplies() {}
+    private LocalReplies() {}
 
     static GatewayResponse encodeFailure(Failure failure, boolean grpc) {
         Reason reason = failure.reason();

@@ -20,7 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param threadCount the advice; 0 for none
  */
-record ThreadTrial(NavigableMap<Integer, Double> millisByThreadCount, int threadCount, String explanation) {
+record ThreadMeasurement(NavigableMap<Integer, Double> millisByThreadCount, int threadCount, String explanation) {
     /** Waking a thread takes a large part of a shorter request. */
     private static final double MIN_DIVISIBLE_MILLIS = 2;
 
@@ -30,15 +30,15 @@ record ThreadTrial(NavigableMap<Integer, Double> millisByThreadCount, int thread
     private static final int COPY_RATE = 100_000;
 
     /** Advises from the service time alone. */
-    static ThreadTrial estimateThreads(double serviceMillis) {
+    static ThreadMeasurement estimateThreads(double serviceMillis) {
         return serviceMillis < MIN_DIVISIBLE_MILLIS
-                ? new ThreadTrial(new TreeMap<>(), 1, "a request is too short to divide")
-                : new ThreadTrial(
+                ? new ThreadMeasurement(new TreeMap<>(), 1, "a request is too short to divide")
+                : new ThreadMeasurement(
                         new TreeMap<>(), 0, "more may shorten a request; measure that with --try-threads 2,4");
     }
 
     /** {@code entry} is the model's entry of the pool file. */
-    static ThreadTrial measureThreads(
+    static ThreadMeasurement measureThreads(
             AdminClient admin,
             RequestTimer timer,
             JsonNode entry,
@@ -73,13 +73,13 @@ record ThreadTrial(NavigableMap<Integer, Double> millisByThreadCount, int thread
         return copy.put("threads", threadCount).put("max_replicas", 1).put("prefetch", false);
     }
 
-    static ThreadTrial selectThreads(NavigableMap<Integer, Double> millis) {
+    static ThreadMeasurement selectThreads(NavigableMap<Integer, Double> millis) {
         Map.Entry<Integer, Double> best = millis.firstEntry();
         for (Map.Entry<Integer, Double> entry : millis.entrySet()) {
             best = MIN_GAIN * entry.getValue() < best.getValue() ? entry : best;
         }
         double speedup = millis.firstEntry().getValue() / best.getValue();
-        return new ThreadTrial(
+        return new ThreadMeasurement(
                 millis,
                 best.getKey(),
                 best.getKey() == 1

@@ -3,10 +3,10 @@ package com.dinvale.modelpool.core.transfer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spaces out the trials of sources outside a zone, among the fetches of one swarm. One success speeds up the others too, and
+ * Spaces out the probes of sources outside a zone, among the fetches of one swarm. One success speeds up the others too, and
  * a failure suggests that the swarm is as fast as it can be.
  */
-final class TrialSchedule {
+final class ProbeSchedule {
     private static final int MAX_PAUSE_WINDOWS = 8;
 
     private @Nullable TrackedFetch holder;
@@ -14,18 +14,18 @@ final class TrialSchedule {
     private long pauseNanos;
     private int pauseWindows = 1;
 
-    boolean allowsTrial(long nowNanos) {
+    boolean allowsProbe(long nowNanos) {
         return pauseNanos == 0 || nowNanos - pauseStartNanos >= pauseNanos;
     }
 
-    /** The pause also ends a trial whose worker never reports the result. */
-    void startTrial(TrackedFetch fetch, long nowNanos) {
+    /** The pause also ends a probe whose worker never reports the result. */
+    void startProbe(TrackedFetch fetch, long nowNanos) {
         holder = fetch;
         pauseStartNanos = nowNanos;
-        pauseNanos = RateMonitor.TRIAL_NANOS + pauseWindows * RateMonitor.getWindowNanos(fetch.priority);
+        pauseNanos = RateMonitor.PROBE_NANOS + pauseWindows * RateMonitor.getWindowNanos(fetch.priority);
     }
 
-    void endTrial(TrackedFetch fetch, boolean succeeded, long nowNanos) {
+    void endProbe(TrackedFetch fetch, boolean succeeded, long nowNanos) {
         if (fetch.equals(holder)) {
             holder = null;
             pauseStartNanos = nowNanos;

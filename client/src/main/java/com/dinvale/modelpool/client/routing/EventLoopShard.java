@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** One event loop with its own connections to every gateway, and its calls in progress. Confined to that loop. */
-final class Lane {
+final class EventLoopShard {
     private static final long CHECK_PERIOD_NANOS = Thresholds.DEFAULT.checkPeriodNanos();
     private static final long POLL_PERIOD_NANOS = Thresholds.DEFAULT.pollPeriodNanos();
     /** A model in use is described again after the time in which the pool applies a change. */
@@ -45,8 +45,9 @@ final class Lane {
     private boolean checkScheduled;
     private boolean closed;
 
-    /** {@code profiles} is thread-safe, and shared with the other lanes. May be called from any thread. */
-    Lane(EventLoop loop, RouterSettings settings, Map<String, ModelProfile> profiles, RouterCounters counters) {
+    /** {@code profiles} is thread-safe, and shared with the other shards. May be called from any thread. */
+    EventLoopShard(
+            EventLoop loop, RouterSettings settings, Map<String, ModelProfile> profiles, RouterCounters counters) {
         this.loop = loop;
         this.settings = settings;
         this.profiles = profiles;
@@ -128,7 +129,7 @@ final class Lane {
 
     RoutedCall startCall(GatewayRequest request, ReplyListener listener) {
         ModelState model = getModelState(request.modelName());
-        // Another lane may have a newer profile.
+        // Another shard may have a newer profile.
         model.profile = profiles.getOrDefault(request.modelName(), ModelProfile.UNKNOWN);
         RoutedCall call = new RoutedCall(callContext, request, model, listener);
         if (closed) {
@@ -144,7 +145,7 @@ final class Lane {
         return call;
     }
 
-    /** Asks for the model's profile if that is due, with the key in a call's {@code fields}, since the lane has none. */
+    /** Asks for the model's profile if that is due, with the key in a call's {@code fields}, since the shard has none. */
     void refreshProfile(String name, List<AsciiString> fields) {
         ModelState model = getModelState(name);
         long nowNanos = System.nanoTime();
