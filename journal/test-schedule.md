@@ -15,6 +15,7 @@ dependencies: core 2:54, artifact 3:46, worker 5:04, controller 3:51, simulator 
 | One build for each module, with its dependencies in the reactor and everything skipped for them (**chosen**) | Maven 3.8 resolves a sibling's classes only if its `compile` phase is in the build, even if that does nothing |
 
 `bin/test` compiles once, and then runs one module for every four cores, the slowest first. Error Prone builds into `target/lint` as one of those jobs, since no test needs its classes. The system tests run last and alone.
-With 16 cores or more, `.ci/run` starts `run.py --short` beside the modules' tests.
+`core` and `simulator` run at niceness 19: they use virtual time, and the simulator's parallel streams would otherwise take every CPU from the tests that have real timeouts.
 
-Running that beside other tests would have exposed a bug of its harness, which a long run found first ([zone-outages.md](zone-outages.md#what-went-wrong)).
+For a while, `.ci/run` started `run.py --short` beside the modules' tests, which saved about 2.5 minutes. It runs alone at the end again, because its 17 nodes and those tests
+compete for CPU time, and one rare failure costs more than the saving. Running it beside other tests would also have exposed a bug of its harness, which a long run found first ([zone-outages.md](zone-outages.md#what-went-wrong)).
