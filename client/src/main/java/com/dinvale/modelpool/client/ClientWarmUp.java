@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Loads and compiles the path of a call, TLS included, before the first deadline runs. Its calls go to the gateways'
@@ -26,12 +27,15 @@ final class ClientWarmUp {
     private ClientWarmUp() {}
 
     /** Blocks for {@code timeLimit} at most. Returns false if it stopped early, at a call without a result. */
-    static boolean runWarmUp(Function<InferenceRequest, CompletableFuture<InferenceReply>> sender, Duration timeLimit) {
-        long endNanos = System.nanoTime() + timeLimit.toNanos();
+    static boolean runWarmUp(
+            Function<InferenceRequest, CompletableFuture<InferenceReply>> sender,
+            Duration timeLimit,
+            LongSupplier clock) {
+        long endNanos = clock.getAsLong() + timeLimit.toNanos();
         // This call expires, which loads the code for failures.
         sender.apply(createRequest(1)).join();
         for (int roundIndex = 0; roundIndex < ROUND_COUNT; roundIndex++) {
-            long remainingNanos = endNanos - System.nanoTime();
+            long remainingNanos = endNanos - clock.getAsLong();
             if (remainingNanos <= 0 || !runRound(sender, Math.min(remainingNanos, ROUND_TIMEOUT_NANOS))) {
                 return false;
             }

@@ -39,6 +39,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,8 @@ public final class ModelPoolClient implements AutoCloseable {
                 budget,
                 builder.discovery,
                 builder.retryOverloads,
-                /* enforceModelDeadlines= */ false);
+                /* enforceModelDeadlines= */ false,
+                builder.detectorClock);
         router = new GatewayRouter(settings, loopGroup.next(), loopGroup.next(), List.of());
         WireFormat.decodeSamples();
         router.awaitFirstConnection();
@@ -91,7 +93,9 @@ public final class ModelPoolClient implements AutoCloseable {
 
     boolean warmUp(Duration timeLimit) {
         return ClientWarmUp.runWarmUp(
-                request -> startAsyncCall(request, WireFormat.HEALTH_PATH, Thread::startVirtualThread), timeLimit);
+                request -> startAsyncCall(request, WireFormat.HEALTH_PATH, Thread::startVirtualThread),
+                timeLimit,
+                System::nanoTime);
     }
 
     /** Sends {@code request} and waits for its reply. An interrupt cancels the call. */
@@ -232,6 +236,7 @@ public final class ModelPoolClient implements AutoCloseable {
         private boolean discovery = true;
         private Executor callbackExecutor = Thread::startVirtualThread;
         private Duration warmUpLimit = ClientWarmUp.DEFAULT_TIME_LIMIT;
+        private LongSupplier detectorClock = System::nanoTime;
 
         private Builder(List<Address> addresses) {
             if (addresses.isEmpty()) {
@@ -249,6 +254,11 @@ public final class ModelPoolClient implements AutoCloseable {
         public Builder useTls(SSLContext context) {
             SslContext wrapped = TlsContexts.wrapContext(context);
             tlsContexts = () -> wrapped;
+            return this;
+        }
+
+        Builder setDetectorClock(LongSupplier clock) {
+            detectorClock = clock;
             return this;
         }
 

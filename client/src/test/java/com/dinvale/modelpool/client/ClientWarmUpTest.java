@@ -9,15 +9,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class ClientWarmUpTest {
     @Test
     void completesOnAMachineWhereARoundTakes20Milliseconds() {
         InferenceReply result = new InferenceReply.Result("", List.of());
+        // The warm-up reads the clock once per round.
+        AtomicLong nowNanos = new AtomicLong();
         boolean complete = ClientWarmUp.runWarmUp(
-                _ -> new CompletableFuture<InferenceReply>().completeOnTimeout(result, 20, TimeUnit.MILLISECONDS),
-                ClientWarmUp.DEFAULT_TIME_LIMIT);
+                _ -> CompletableFuture.completedFuture(result),
+                ClientWarmUp.DEFAULT_TIME_LIMIT,
+                () -> nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(20)));
         assertThat(complete).as("the warm-up is complete").isTrue();
     }
 
@@ -30,7 +34,8 @@ class ClientWarmUpTest {
                     timeouts.add(request.timeout());
                     return CompletableFuture.completedFuture(fallback);
                 },
-                ClientWarmUp.DEFAULT_TIME_LIMIT);
+                ClientWarmUp.DEFAULT_TIME_LIMIT,
+                () -> 0);
         assertThat(complete).isFalse();
         assertThat(timeouts).allMatch(timeout -> timeout.toMillis() <= 2000);
     }

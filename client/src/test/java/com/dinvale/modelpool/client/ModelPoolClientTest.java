@@ -12,6 +12,7 @@ import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.client.InferenceReply.Fallback;
 import com.dinvale.modelpool.client.InferenceReply.Overload;
 import com.dinvale.modelpool.client.InferenceReply.Result;
+import com.dinvale.modelpool.testing.ResponsiveClock;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
 import java.nio.ByteBuffer;
@@ -26,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,10 +40,13 @@ class ModelPoolClientTest {
     private static final InferenceRequest REQUEST = createRequest(new byte[10], TIMEOUT);
 
     @AutoClose
-    private final ScriptedGateway first = new ScriptedGateway(0, Security.LOOPBACK);
+    private final ResponsiveClock clock = new ResponsiveClock();
 
     @AutoClose
-    private final ScriptedGateway second = new ScriptedGateway(0, Security.LOOPBACK);
+    private final ScriptedGateway first = new ScriptedGateway(clock, 0, Security.LOOPBACK);
+
+    @AutoClose
+    private final ScriptedGateway second = new ScriptedGateway(clock, 0, Security.LOOPBACK);
 
     private static InferenceRequest createRequest(byte[] element, Duration timeout) {
         return InferenceRequest.create("model", List.of(Tensor.createBytes("input", element)), timeout);
@@ -53,9 +58,14 @@ class ModelPoolClientTest {
         }
     }
 
+    private ModelPoolClient.Builder createBuilder(ScriptedGateway... gateways) {
+        return ModelPoolClient.builder(
+                        Stream.of(gateways).map(gateway -> gateway.address).toList())
+                .setDetectorClock(clock::getNanos);
+    }
+
     private ModelPoolClient connectToBoth() throws InterruptedException {
-        ModelPoolClient client =
-                ModelPoolClient.builder(List.of(first.address, second.address)).build();
+        ModelPoolClient client = createBuilder(first, second).build();
         waitUntil(() -> client.inferAsync(REQUEST).join() instanceof Result
                 && !first.arrivalNanos.isEmpty()
                 && !second.arrivalNanos.isEmpty());
@@ -73,7 +83,13 @@ class ModelPoolClientTest {
             throws InterruptedException {
         first.holding = true;
         List<CompletableFuture<InferenceReply>> replies = new ArrayList<>();
-        waitUntil(() -> replies.add(client.inferAsync(REQUEST)) && first.heldCount.get() >= heldCount);
+        // With one call in transit at a time, the first gateway gets no more than the failover budget covers.
+        waitUntil(() -> {
+            if (replies.stream().filter(reply -> !reply.isDone()).count() <= first.heldCount.get()) {
+                replies.add(client.inferAsync(REQUEST));
+            }
+            return first.heldCount.get() >= heldCount;
+        });
         return replies;
     }
 
@@ -88,8 +104,7 @@ class ModelPoolClientTest {
                         "large", DataType.UINT8, new long[] {contents.capacity()}, contents.put(lastIndex, (byte) 7)),
                 Tensor.createBytes("small", new byte[] {1, 2}));
         InferenceRequest request = InferenceRequest.create("model", inputs, TIMEOUT);
-        try (ModelPoolClient client =
-                ModelPoolClient.builder(List.of(first.address)).build()) {
+        try (ModelPoolClient client = createBuilder(first).build()) {
             CompletableFuture<InferenceReply> reply =
                     blocking ? CompletableFuture.completedFuture(client.infer(request)) : client.inferAsync(request);
             contents.put(lastIndex, (byte) 0);
@@ -106,8 +121,7 @@ class ModelPoolClientTest {
         byte[] element = new byte[elementBytes];
         new Random(1).nextBytes(element);
         InferenceRequest request = createRequest(element, TIMEOUT);
-        try (ModelPoolClient client =
-                ModelPoolClient.builder(List.of(first.address)).build()) {
+        try (ModelPoolClient client = createBuilder(first).build()) {
             Result result = (Result) client.infer(request);
             assertThat(result.digest()).isEqualTo(ScriptedGateway.DIGEST);
             assertThat(result.outputs().getFirst().getData())
@@ -155,8 +169,7 @@ class ModelPoolClientTest {
         Failure failure = new Failure(
                 reason, reason + ": é + 100%", "manual review", reason.getOutcome() == Outcome.OVERLOAD ? 60_000 : 0);
         first.failure = failure;
-        try (ModelPoolClient client =
-                ModelPoolClient.builder(List.of(first.address)).build()) {
+        try (ModelPoolClient client = createBuilder(first).build()) {
             switch (reason.getOutcome()) {
                 case OVERLOAD -> assertThat(client.infer(REQUEST)).isEqualTo(new Overload(failure));
                 case FALLBACK -> assertThat(client.infer(REQUEST)).isEqualTo(new Fallback(failure));
@@ -172,8 +185,7 @@ class ModelPoolClientTest {
 
     @Test
     void warmUpReachesNoModelAndEndsIfTheGatewayPauses() {
-        try (ModelPoolClient client =
-                ModelPoolClient.builder(List.of(first.address)).build()) {
+        try (ModelPoolClient client = createBuilder(first).build()) {
             assertThat(client.warmUp(Duration.ofMinutes(2))).isTrue();
             assertThat(first.arrivalNanos).isEmpty();
 
@@ -214,7 +226,7 @@ class ModelPoolClientTest {
             var replies = startCallsUntilFirstHolds(client, 20);
             first.close();
             assertThat(replies).allMatch(reply -> reply.join() instanceof Result);
-            try (ScriptedGateway restarted = new ScriptedGateway(first.address.port(), Security.LOOPBACK)) {
+            try (ScriptedGateway restarted = new ScriptedGateway(clock, first.address.port(), Security.LOOPBACK)) {
                 waitUntil(
                         () -> client.inferAsync(REQUEST).join() instanceof Result && !restarted.arrivalNanos.isEmpty());
             }
@@ -258,8 +270,7 @@ class ModelPoolClientTest {
     @Test
     void retriesAnOverloadOnlyAfterItsPushbackAndWithinTheBudget() throws InterruptedException {
         first.failure = new Failure(Reason.QUOTA_EXCEEDED, "QUOTA_EXCEEDED", "", 50);
-        try (ModelPoolClient client =
-                ModelPoolClient.builder(List.of(first.address)).build()) {
+        try (ModelPoolClient client = createBuilder(first).build()) {
             assertThat(client.infer(REQUEST)).isInstanceOf(Overload.class);
             assertThat(first.arrivalNanos.get(1) - first.arrivalNanos.get(0)).isGreaterThan(50_000_000L);
             assertThat(startCalls(client, 1000)).allMatch(reply -> reply.join() instanceof Overload);
@@ -277,8 +288,7 @@ class ModelPoolClientTest {
     void earlyRefusalsOfLargeRequestsLoseNoOtherAttempt() {
         first.failure = new Failure(Reason.QUOTA_EXCEEDED, "QUOTA_EXCEEDED", "", 60_000);
         InferenceRequest large = createRequest(new byte[256 << 10], TIMEOUT);
-        try (ModelPoolClient client =
-                ModelPoolClient.builder(List.of(first.address)).build()) {
+        try (ModelPoolClient client = createBuilder(first).build()) {
             for (int round = 0; round < 20; round++) {
                 assertThat(IntStream.range(0, 30)
                                 .mapToObj(index -> client.inferAsync(large))
@@ -292,7 +302,7 @@ class ModelPoolClientTest {
     void cancellationAndCloseEndTheCall() throws InterruptedException {
         first.holding = true;
         CompletableFuture<InferenceReply> pending;
-        ModelPoolClient client = ModelPoolClient.builder(List.of(first.address)).build();
+        ModelPoolClient client = createBuilder(first).build();
         try (client) {
             CompletableFuture<InferenceReply> cancelled = client.inferAsync(REQUEST);
             pending = client.inferAsync(REQUEST);
@@ -307,9 +317,8 @@ class ModelPoolClientTest {
     @Test
     void callbackMayCloseTheClientWhileAnotherThreadDoes() throws InterruptedException {
         first.holding = true;
-        ModelPoolClient client = ModelPoolClient.builder(List.of(first.address))
-                .setCallbackExecutor(Runnable::run)
-                .build();
+        ModelPoolClient client =
+                createBuilder(first).setCallbackExecutor(Runnable::run).build();
         var pending = client.inferAsync(REQUEST).whenComplete((_, _) -> client.close());
         waitUntil(() -> !first.arrivalNanos.isEmpty());
         assertThat(CompletableFuture.runAsync(client::close, Thread::startVirtualThread))
@@ -320,8 +329,7 @@ class ModelPoolClientTest {
     @Test
     void namesAnUnreachableGatewayInAnOverload() throws InterruptedException {
         first.close();
-        try (ModelPoolClient client =
-                ModelPoolClient.builder(List.of(first.address)).build()) {
+        try (ModelPoolClient client = createBuilder(first).build()) {
             assertThat(((Overload) client.infer(REQUEST)).failure().message())
                     .contains(first.address.toString(), "refused");
         }
@@ -333,13 +341,13 @@ class ModelPoolClientTest {
         authority.issueCertificate(
                 NodeRole.GATEWAY, List.of("127.0.0.1"), Duration.ofDays(1), directory.resolve("gateway"));
         Path otherAuthority = new CertificateAuthority(directory.resolve("other")).getCertificateFile();
-        try (ScriptedGateway gateway = new ScriptedGateway(0, new Security(directory.resolve("gateway"), false));
-                ModelPoolClient trusting = ModelPoolClient.builder(List.of(gateway.address))
+        try (ScriptedGateway gateway =
+                        new ScriptedGateway(clock, 0, new Security(directory.resolve("gateway"), false));
+                ModelPoolClient trusting = createBuilder(gateway)
                         .useTls(authority.getCertificateFile())
                         .build();
-                ModelPoolClient distrusting = ModelPoolClient.builder(List.of(gateway.address))
-                        .useTls(otherAuthority)
-                        .build()) {
+                ModelPoolClient distrusting =
+                        createBuilder(gateway).useTls(otherAuthority).build()) {
             assertThat(trusting.infer(createRequest(new byte[1 << 20], TIMEOUT)))
                     .isInstanceOf(Result.class);
             assertThat(((Overload) distrusting.infer(REQUEST)).failure().message())
@@ -353,8 +361,7 @@ class ModelPoolClientTest {
     void copiesADirectTensorOnTheCallersThread() throws Exception {
         ByteBuffer contents = ByteBuffer.allocateDirect(1 << 20);
         Tensor input = new Tensor("input", DataType.UINT8, new long[] {contents.capacity()}, contents);
-        try (ModelPoolClient client =
-                ModelPoolClient.builder(List.of(first.address)).build()) {
+        try (ModelPoolClient client = createBuilder(first).build()) {
             first.pause();
             FutureTask<InferenceReply> reply =
                     new FutureTask<>(() -> client.infer(InferenceRequest.create("model", List.of(input), TIMEOUT)));
@@ -370,8 +377,7 @@ class ModelPoolClientTest {
     @Test
     void failureWithALongMessageKeepsItsReason() {
         first.failure = Failure.createInvalid(Reason.BAD_REQUEST, "€".repeat(1000));
-        try (ModelPoolClient client =
-                ModelPoolClient.builder(List.of(first.address)).build()) {
+        try (ModelPoolClient client = createBuilder(first).build()) {
             assertThatThrownBy(() -> client.infer(REQUEST))
                     .isInstanceOf(InvalidRequestException.class)
                     .hasMessageEndingWith("€");

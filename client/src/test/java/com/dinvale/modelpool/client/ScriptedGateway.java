@@ -11,6 +11,7 @@ import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.gateway.backend.InferenceBackend;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
 import com.dinvale.modelpool.gateway.frontend.KeyMode;
+import com.dinvale.modelpool.testing.ResponsiveClock;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.Transport;
@@ -40,9 +41,12 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
     volatile int delayMillis;
     volatile long lastTimeoutNanos;
     private final CompletableFuture<Void> resumed = new CompletableFuture<>();
+    private final ResponsiveClock clock;
     private boolean closed;
 
-    ScriptedGateway(int port, Security security) {
+    ScriptedGateway(ResponsiveClock clock, int port, Security security) {
+        this.clock = clock;
+        clock.addLoop(loop);
         frontend = Frontend.start(
                 new Transport(loop, security),
                 this,
@@ -54,6 +58,7 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
 
     /** Blocks the event loop, as SIGSTOP does. */
     void pause() {
+        clock.removeLoop(loop);
         CompletableFuture<Void> paused = new CompletableFuture<>();
         loop.execute(() -> {
             paused.complete(null);
@@ -63,6 +68,7 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
     }
 
     void resume() {
+        clock.addLoop(loop);
         resumed.complete(null);
     }
 
@@ -129,6 +135,7 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
         if (!closed) {
             closed = true;
             resume();
+            clock.removeLoop(loop);
             frontend.close();
             loop.close();
         }

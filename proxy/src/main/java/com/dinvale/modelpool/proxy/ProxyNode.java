@@ -31,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,11 @@ public final class ProxyNode implements RunningNode {
 
     /** Returns once the proxy listens on both ports, which it opens only after its warm-up. */
     public static ProxyNode start(ProxySettings settings) {
+        return start(settings, System::nanoTime);
+    }
+
+    /** See {@link RouterSettings#detectorClock}. */
+    static ProxyNode start(ProxySettings settings, LongSupplier detectorClock) {
         List<NodeLoop> loops = Stream.concat(
                         Stream.of("proxy-accept", "proxy-critical", "proxy-shared"),
                         Collections.nCopies(settings.bulkThreadCount(), "proxy-bulk").stream())
@@ -68,14 +74,14 @@ public final class ProxyNode implements RunningNode {
                         new NodeLoop(name, name.equals("proxy-critical") ? Thread.MAX_PRIORITY : Thread.NORM_PRIORITY))
                 .toList();
         try {
-            return new ProxyNode(settings, loops);
+            return new ProxyNode(settings, loops, detectorClock);
         } catch (RuntimeException e) {
             loops.forEach(NodeLoop::close);
             throw e;
         }
     }
 
-    private ProxyNode(ProxySettings settings, List<NodeLoop> loops) {
+    private ProxyNode(ProxySettings settings, List<NodeLoop> loops, LongSupplier detectorClock) {
         this.settings = settings;
         this.loops = loops;
         acceptLoop = loops.getFirst();
@@ -94,7 +100,8 @@ public final class ProxyNode implements RunningNode {
                         budget,
                         settings.discovery(),
                         /* retryOverloads= */ false,
-                        /* enforceModelDeadlines= */ true),
+                        /* enforceModelDeadlines= */ true,
+                        detectorClock),
                 loops.get(1).getEventLoop(),
                 loops.get(2).getEventLoop(),
                 loops.stream().skip(3).map(NodeLoop::getEventLoop).toList());

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.proxy;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.proto.GatewayDirectory;
+import com.dinvale.modelpool.testing.ResponsiveClock;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
@@ -42,7 +43,9 @@ final class FakeGateway implements AutoCloseable {
     volatile GatewayDirectory directory =
             GatewayDirectory.newBuilder().setReady(true).build();
     volatile boolean holding;
+    /** On the {@link ResponsiveClock}. */
     volatile int delayMillis;
+
     /** Whether the result of a first attempt is sent without its end. */
     volatile boolean truncating;
 
@@ -61,10 +64,13 @@ final class FakeGateway implements AutoCloseable {
     /** Whether refusals say that the gateway is degraded. */
     volatile boolean degraded;
 
+    private final ResponsiveClock clock;
     private final NodeLoop loop = new NodeLoop("fake-gateway");
     private final CompletableFuture<Void> resumed = new CompletableFuture<>();
 
-    FakeGateway() {
+    FakeGateway(ResponsiveClock clock) {
+        this.clock = clock;
+        clock.addLoop(loop);
         Transport.Listener listener = new Transport(loop, Security.LOOPBACK)
                 .listen(new Address("127.0.0.1", 0), TlsCredentials.Usage.GRPC_SERVER, 100, this::addHandlers);
         address = new Address("127.0.0.1", listener.getPort());
@@ -96,6 +102,7 @@ final class FakeGateway implements AutoCloseable {
 
     /** Blocks the event loop, as SIGSTOP does. */
     void pause() {
+        clock.removeLoop(loop);
         CompletableFuture<Void> paused = new CompletableFuture<>();
         loop.execute(() -> {
             paused.complete(null);
@@ -109,6 +116,15 @@ final class FakeGateway implements AutoCloseable {
                 connection.writeAndFlush(new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR).setExtraStreamIds(1 << 20)));
     }
 
+    private void runAt(long dueNanos, Runnable task) {
+        long remainingNanos = dueNanos - clock.getNanos();
+        if (remainingNanos > 0) {
+            loop.schedule(remainingNanos, () -> runAt(dueNanos, task));
+        } else {
+            task.run();
+        }
+    }
+
     long countDuplicates() {
         return arrivals.stream()
                 .filter(arrival -> arrival.headers().contains("modelpool-duplicate"))
@@ -117,6 +133,7 @@ final class FakeGateway implements AutoCloseable {
 
     @Override
     public void close() {
+        clock.removeLoop(loop);
         resumed.complete(null);
         loop.close();
     }
@@ -157,7 +174,7 @@ final class FakeGateway implements AutoCloseable {
             } else {
                 held = holding;
                 truncated = truncating && !request.contains("modelpool-duplicate");
-                arrivals.add(new Arrival(request, context.channel().parent()));
+
                 if (refusal != null) {
                     headers.status("429").set("modelpool-reason", refusal).set("retry-after", "1");
                     if (degraded) {
@@ -167,10 +184,12 @@ final class FakeGateway implements AutoCloseable {
                 if (!held) {
                     ByteBuf content = result == null ? body : Unpooled.wrappedBuffer(result);
                     headers.set("modelpool-worker", "worker-7");
-                    long delayNanos = delayMillis * 1_000_000L;
+                    long dueNanos = clock.getNanos() + delayMillis * 1_000_000L;
                     resultsReleased.thenRunAsync(
-                            () -> loop.schedule(delayNanos, () -> writeReply(context, headers, content)), loop);
+                            () -> runAt(dueNanos, () -> writeReply(context, headers, content)), loop);
                 }
+                // A test may change the settings once it sees the arrival.
+                arrivals.add(new Arrival(request, context.channel().parent()));
             }
         }
 

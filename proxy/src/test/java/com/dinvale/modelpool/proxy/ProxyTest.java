@@ -12,6 +12,7 @@ import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.client.InferenceReply;
 import com.dinvale.modelpool.client.InferenceRequest;
 import com.dinvale.modelpool.client.ModelPoolClient;
+import com.dinvale.modelpool.testing.ResponsiveClock;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
 import io.netty.channel.Channel;
@@ -51,12 +52,17 @@ class ProxyTest {
     private static final int CONNECTION_COUNT = 2 * (2 + BULK_THREAD_COUNT);
 
     private static final int BUFFER_BYTES = 32 << 20;
+    /** A request must be uploaded and forwarded within it. */
+    private static final int SHORT_DEADLINE_MILLIS = 3000;
 
     @AutoClose
-    private final FakeGateway first = new FakeGateway();
+    private final ResponsiveClock clock = new ResponsiveClock();
 
     @AutoClose
-    private final FakeGateway second = new FakeGateway();
+    private final FakeGateway first = new FakeGateway(clock);
+
+    @AutoClose
+    private final FakeGateway second = new FakeGateway(clock);
 
     private final HttpClient http = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -74,20 +80,22 @@ class ProxyTest {
         waitUntil(() -> readMetric("gateways_ready") == 2 * gateways.length);
     }
 
-    private static ProxyNode createProxy(String host, Security security, FakeGateway... gateways) {
-        return ProxyNode.start(new ProxySettings(
-                new Address(host, 0),
-                new Address(host, 0),
-                security,
-                false,
-                Stream.of(gateways).map(gateway -> gateway.address).toList(),
-                "near",
-                null,
-                true,
-                BULK_THREAD_COUNT,
-                BUFFER_BYTES,
-                Duration.ZERO,
-                Duration.ZERO));
+    private ProxyNode createProxy(String host, Security security, FakeGateway... gateways) {
+        return ProxyNode.start(
+                new ProxySettings(
+                        new Address(host, 0),
+                        new Address(host, 0),
+                        security,
+                        false,
+                        Stream.of(gateways).map(gateway -> gateway.address).toList(),
+                        "near",
+                        null,
+                        true,
+                        BULK_THREAD_COUNT,
+                        BUFFER_BYTES,
+                        Duration.ZERO,
+                        Duration.ZERO),
+                clock::getNanos);
     }
 
     @AfterEach
@@ -351,8 +359,8 @@ class ProxyTest {
 
     @Test
     void spreadsItsCallsWhenNearlyEveryGatewayIsDegraded() {
-        try (FakeGateway third = new FakeGateway();
-                FakeGateway fourth = new FakeGateway()) {
+        try (FakeGateway third = new FakeGateway(clock);
+                FakeGateway fourth = new FakeGateway(clock)) {
             for (FakeGateway gateway : List.of(second, third, fourth)) {
                 gateway.directory =
                         gateway.directory.toBuilder().setDegraded(true).build();
@@ -392,12 +400,12 @@ class ProxyTest {
 
     @Test
     void givesTheModelsFallbackAtItsDeadlineOnBothProtocols() throws InterruptedException {
-        first.deadlineMillis = 300;
+        first.deadlineMillis = SHORT_DEADLINE_MILLIS;
         startProxy(first);
         first.holding = true;
         HttpResponse<String> response = infer("critical", "{}");
         assertLocalReply(response, Reason.DEADLINE);
-        assertThat(response.body()).contains("within 300 ms");
+        assertThat(response.body()).contains("within " + SHORT_DEADLINE_MILLIS + " ms");
         assertThat(response.headers().firstValue("modelpool-fallback")).contains("r%C3%A9vision");
         waitUntil(() -> first.cancelCount.get() == 1);
 
@@ -409,26 +417,26 @@ class ProxyTest {
                     "critical", List.of(Tensor.createBytes("input", new byte[1 << 20])), TIMEOUT));
             assertThat(reply).isInstanceOfSatisfying(InferenceReply.Fallback.class, fallback -> {
                 assertThat(fallback.failure().fallback()).isEqualTo("révision");
-                assertThat(fallback.failure().message()).contains("within 300 ms");
+                assertThat(fallback.failure().message()).contains("within " + SHORT_DEADLINE_MILLIS + " ms");
             });
         }
     }
 
     @Test
     void learnsADeadlineAlthoughAnotherCallerHasAWrongKey() {
-        first.deadlineMillis = 300;
+        first.deadlineMillis = SHORT_DEADLINE_MILLIS;
         startProxy(first);
         first.holding = true;
         assertThat(sendRequest(createInference("critical", "{}").header("Authorization", "Bearer wrong"))
                         .join()
                         .statusCode())
                 .isEqualTo(401);
-        assertThat(infer("critical", "{}").body()).contains("within 300 ms");
+        assertThat(infer("critical", "{}").body()).contains("within " + SHORT_DEADLINE_MILLIS + " ms");
     }
 
     @Test
     void refusesABodyThatIsIncompleteAtTheDeadline() throws IOException {
-        first.deadlineMillis = 300;
+        first.deadlineMillis = SHORT_DEADLINE_MILLIS;
         startProxy(first);
         infer("bulk", "{}");
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), proxy.getHttpPort())) {

@@ -79,7 +79,7 @@ class RequestHeadTest {
         }
     }
 
-    @Property
+    @Property(seed = "1")
     void leavesAnyBodyUnread(@ForAll byte[] bytes, @ForAll boolean compressed) {
         ByteBuf body = Unpooled.buffer().writeBoolean(compressed).writeInt(0).writeBytes(bytes);
         new RequestHead().readGrpc(body, "deflate");

@@ -52,7 +52,7 @@ final class EventLoopShard {
         this.settings = settings;
         this.profiles = profiles;
         selector = new GatewaySelector(detector, settings.zone());
-        clock = new PauseAwareClock(System::nanoTime, CHECK_PERIOD_NANOS);
+        clock = new PauseAwareClock(settings.detectorClock(), CHECK_PERIOD_NANOS);
         discovery = new GatewayDiscovery(
                 new Gateway.Context(loop, clock, settings.connector(), () -> loop.execute(this::onConnectionChanged)),
                 selector);
