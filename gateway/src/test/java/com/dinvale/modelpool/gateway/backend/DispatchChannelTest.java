@@ -133,7 +133,7 @@ class DispatchChannelTest {
         sendDispatch(1, "bulk", LARGE);
         requests.take();
         CompletableFuture<Void> unblocked = new CompletableFuture<>();
-        gatewayIo.getBulkLoops().getFirst().execute(unblocked::join);
+        blockBulkLoop(gatewayIo, unblocked);
         sendDispatch(2, "bulk", LARGE);
         sendDispatch(3, "bulk", LARGE);
         gatewayLoop.execute(() -> {
@@ -141,7 +141,8 @@ class DispatchChannelTest {
                     .send(GatewayMessage.newBuilder()
                             .setCancel(Cancel.newBuilder().setAttemptId(3))
                             .build());
-            unblocked.complete(null);
+            // The cancel reaches the bulk loop at the end of this iteration, which a scheduled task follows.
+            gatewayLoop.schedule(0, () -> unblocked.complete(null));
         });
         assertThat(requests.take().payload().readableBytes()).isEqualTo(LARGE.length);
         Received cancelled = requests.take();
@@ -154,8 +155,8 @@ class DispatchChannelTest {
     @Test
     void blockedBulkLoopsDelayNeitherCriticalNorSmallAttempts() throws Exception {
         CompletableFuture<Void> unblocked = new CompletableFuture<>();
-        gatewayIo.getBulkLoops().getFirst().execute(unblocked::join);
-        workerIo.getBulkLoops().getFirst().execute(unblocked::join);
+        blockBulkLoop(gatewayIo, unblocked);
+        blockBulkLoop(workerIo, unblocked);
         sendDispatch(1, "bulk", LARGE);
         sendDispatch(2, "bulk", SMALL);
         assertThat(requests.take().link()).isSameAs(workerMainLink);
@@ -248,7 +249,7 @@ class DispatchChannelTest {
         sendDispatch(1, "bulk", LARGE);
         long channelId = requests.take().message().getChannelId();
         CompletableFuture<Void> unblocked = new CompletableFuture<>();
-        gatewayIo.getBulkLoops().getFirst().execute(unblocked::join);
+        blockBulkLoop(gatewayIo, unblocked);
 
         gatewayLoop.execute(() -> {
             channel.join()
@@ -288,6 +289,16 @@ class DispatchChannelTest {
         results.take();
         sendBatch(4, "process", inputs, parameters, id);
         assertThat(requests.take().payload()).isEqualTo(Unpooled.wrappedBuffer(inputs, parameters, id));
+    }
+
+    /** Returns once the loop has ended its earlier tasks, which would also write the messages that are sent meanwhile. */
+    private static void blockBulkLoop(IoLoops loops, CompletableFuture<Void> unblocked) {
+        CompletableFuture<Void> blocked = new CompletableFuture<>();
+        loops.getBulkLoops().getFirst().execute(() -> {
+            blocked.complete(null);
+            unblocked.join();
+        });
+        blocked.join();
     }
 
     private void sendBatch(long attemptId, String runtime, byte[]... parts) {

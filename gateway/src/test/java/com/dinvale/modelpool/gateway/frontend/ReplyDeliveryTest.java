@@ -182,10 +182,10 @@ class ReplyDeliveryTest {
         try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
             leaveRepliesUnread(client, 23);
             long startNanos = System.nanoTime();
-            client.sendInference(createRequest("expand", new byte[1]), "grpc-timeout", "600m");
+            client.sendInference(createRequest("expand", new byte[1]), "grpc-timeout", "6S");
             var account = fixture.state.getAccount(fixture.getPolicy().findModel("expand"));
             fixture.waitUntil("the shortage", () -> account.exhaustedNanos != 0);
-            assertThat(Duration.ofNanos(account.exhaustedNanos - startNanos)).isGreaterThan(Duration.ofMillis(300));
+            assertThat(Duration.ofNanos(account.exhaustedNanos - startNanos)).isGreaterThan(Duration.ofSeconds(3));
             assertThat(fixture.announcedResultCount).hasValue(24);
             assertThat(fixture.sentResultCount).hasValue(23);
         }
