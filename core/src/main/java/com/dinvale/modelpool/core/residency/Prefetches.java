@@ -4,7 +4,6 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 
@@ -33,7 +32,7 @@ final class Prefetches {
 
     /** An excerpt says nothing about a model that is neither in {@code policy} nor in {@code absentModels}. */
     void applyPolicy(PolicySnapshot policy, List<String> absentModels) {
-        Map.copyOf(modelsByDigest).forEach((digest, models) -> {
+        new LinkedHashMap<>(modelsByDigest).forEach((digest, models) -> {
             if (policy.listApprovingModels(digest).isEmpty()
                     && models.stream()
                             .allMatch(name -> policy.findModel(name) != null || absentModels.contains(name))) {

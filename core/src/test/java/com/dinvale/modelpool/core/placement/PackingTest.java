@@ -6,7 +6,6 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -142,7 +141,8 @@ class PackingTest {
     void oneSearchDoesNotEvictEveryReplicaOfAPopularModel() {
         addGroup(4, 1, createModel("popular", 0, 0).setStandbyReplicas(4));
         addGroup(4, 1, createModel("rare", 0, 0).setStandbyReplicas(4));
-        pool.ratesByModel.putAll(Map.of("popular", 2.0, "rare", 1.0));
+        pool.ratesByModel.put("popular", 2.0);
+        pool.ratesByModel.put("rare", 1.0);
         pool.advanceSeconds(10);
         pool.ratesByModel.clear();
         pool.advanceSeconds(10);

@@ -217,7 +217,8 @@ class PlannerDemandTest {
                 createModel("quota", Priority.STANDARD).setQuotaRate(40),
                 createModel("capped", Priority.STANDARD).setMaxReplicas(2));
 
-        pool.ratesByModel.putAll(Map.of("quota", 2000.0, "capped", 2000.0));
+        pool.ratesByModel.put("quota", 2000.0);
+        pool.ratesByModel.put("capped", 2000.0);
         pool.advanceSeconds(20);
         assertThat(pool.listReady("quota")).hasSizeBetween(3, 5);
         assertThat(pool.listReady("capped")).hasSize(2);
