@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * Picks free loopback ports below the ephemeral range, so that no outgoing connection takes the port of a node that is
@@ -31,9 +32,26 @@ public final class PortReservation implements AutoCloseable {
     private int nextPort;
     private int blockEnd;
 
-    /** {@code assignedPorts} are the first ports of nodes that are down and keep their ports. */
+    /** {@code assignedPorts} are the first ports of nodes that keep their ports while they are down. This holds their blocks too. */
     public PortReservation(Set<Integer> assignedPorts) {
         this.assignedPorts = assignedPorts;
+        assignedPorts.stream()
+                .filter(port -> port > FIRST_PORT && port < END_PORT)
+                .map(port -> port - (port - FIRST_PORT) % BLOCK_SIZE)
+                .distinct()
+                .filter(blockStart -> IntStream.range(0, NodeLocation.PORT_COUNT)
+                        .noneMatch(offset -> assignedPorts.contains(blockStart - offset)))
+                .forEach(this::holdPort);
+    }
+
+    /** Returns false if {@code port} is in use. */
+    private boolean holdPort(int port) {
+        try {
+            heldSockets.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     /** Returns where the ephemeral range of {@code rangeFile} begins, or the default if that leaves too few ports. */
@@ -63,13 +81,7 @@ public final class PortReservation implements AutoCloseable {
 
     /** Keeps a cluster that starts at the same time from the subnet, by holding a port that stands for it. */
     boolean claimSubnet(int subnetIndex) {
-        try {
-            heldSockets.add(new ServerSocket(
-                    FIRST_PORT - NamespaceNetwork.SUBNET_COUNT + subnetIndex, 1, InetAddress.getLoopbackAddress()));
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
+        return holdPort(FIRST_PORT - NamespaceNetwork.SUBNET_COUNT + subnetIndex);
     }
 
     private void claimBlock(int blockStart) {

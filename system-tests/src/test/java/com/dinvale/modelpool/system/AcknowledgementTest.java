@@ -43,7 +43,7 @@ class AcknowledgementTest {
                     () -> client.sendRequest("POST", "/v1/workers/worker-0/drain", null),
                     () -> client.sendRequest("POST", "/v1/workers/worker-1/uncordon", null));
 
-            fixture.cluster.getProcesses().pauseNode("gateway-0");
+            fixture.cluster.pauseNode("gateway-0");
             assertThat(conditionalWrite.get().status()).isEqualTo(503);
             assertThat(runConcurrently(calls)).extracting(AdminReply::status).containsOnly(503);
             fixture.cluster.getProcesses().resumeNode("gateway-0");

@@ -46,7 +46,7 @@ class AdminLinearizabilityTest {
             String leader = fixture.findLeader();
             List<String> pair = List.of(leader, fixture.getOtherIds(leader).getFirst());
             fixture.saveDisk(leader, directory.resolve("old"));
-            pair.forEach(fixture.cluster.getProcesses()::pauseNode);
+            pair.forEach(fixture.cluster::pauseNode);
             waitForWrites();
             pair.forEach(fixture.cluster.getProcesses()::resumeNode);
             waitForWrites();

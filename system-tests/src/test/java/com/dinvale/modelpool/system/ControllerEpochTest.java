@@ -125,7 +125,7 @@ class ControllerEpochTest {
             cluster.applyPool("models: [{name: triage, approved_digests: ['%s'], quota: {rate: 10}}]"
                     .formatted(cluster.pushModel("later", 1, 0)));
             List<String> pausedIds = List.of("gateway-1", "gateway-2");
-            pausedIds.forEach(cluster.getProcesses()::pauseNode);
+            pausedIds.forEach(cluster::pauseNode);
             eraseControllers(fixture);
 
             assertThat(cluster.runCommand("snapshot", "restore", "--force", backup)

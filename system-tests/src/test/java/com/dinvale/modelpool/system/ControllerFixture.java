@@ -150,7 +150,7 @@ final class ControllerFixture implements AutoCloseable {
 
     /** Copies the disk of a running controller as a crash would leave it. */
     void saveDisk(String id, Path copy) throws IOException {
-        getProcesses(id).pauseNode(id);
+        TestCluster.pauseNode(getProcesses(id), id);
         replaceDirectory(getDataDirectory(id), copy);
         getProcesses(id).resumeNode(id);
     }

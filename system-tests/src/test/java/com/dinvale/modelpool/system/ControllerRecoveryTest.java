@@ -48,7 +48,7 @@ class ControllerRecoveryTest {
         writeNextValue();
         String leader = fixture.findLeader();
         fixture.readPool(leader);
-        fixture.cluster.getProcesses().pauseNode(leader);
+        fixture.cluster.pauseNode(leader);
         writeNextValue();
 
         Address address = fixture.cluster.getProcesses().getNode(leader).parseHttpAddress();
@@ -70,7 +70,7 @@ class ControllerRecoveryTest {
         writeNextValue();
         String leader = fixture.findLeader();
         fixture.readPool(leader);
-        fixture.getOtherIds(leader).forEach(fixture.cluster.getProcesses()::pauseNode);
+        fixture.getOtherIds(leader).forEach(fixture.cluster::pauseNode);
         int status =
                 fixture.getClient(leader).sendRequest("GET", "/v1/pool", null).status();
         fixture.getOtherIds(leader).forEach(fixture.cluster.getProcesses()::resumeNode);

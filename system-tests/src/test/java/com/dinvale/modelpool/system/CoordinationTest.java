@@ -124,7 +124,7 @@ class CoordinationTest {
         assertThat(cluster.readMetric("gateway-0", "modelpool_gateway_quota_aggregated_models"))
                 .isPositive();
 
-        cluster.getProcesses().pauseNode("gateway-0");
+        cluster.pauseNode("gateway-0");
         try {
             assertAdmitted("gateway-1", model, 20);
             assertAdmitted("gateway-2", model, 20);
@@ -159,12 +159,12 @@ class CoordinationTest {
     void pausedGatewayAndWorkerGiveNoResultFromARevokedDigest() {
         deployModel(1000, 250);
         List<String> paused = List.of("gateway-0", "worker-0");
-        paused.forEach(cluster.getProcesses()::pauseNode);
+        long startNanos = System.nanoTime();
+        paused.forEach(cluster::pauseNode);
         String digest;
         List<CompletableFuture<HttpResponse<String>>> replies = new ArrayList<>();
         try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
-                long startNanos = System.nanoTime();
                 digest = replaceDigest(1000, 250);
                 assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
                         .as("the wait for the paused gateway's lease")

@@ -44,7 +44,7 @@ class JavaClientFailoverTest {
                             .toList())
                     .build()) {
                 client = connected;
-                checkCallsAround(() -> cluster.getProcesses().pauseNode("gateway-0"));
+                checkCallsAround(() -> cluster.pauseNode("gateway-0"));
                 checkCallsAround(() -> cluster.getProcesses().resumeNode("gateway-0"));
                 checkCallsAround(() -> cluster.getProcesses().killNode("gateway-1"));
                 cluster.restartNode("gateway-1", false);

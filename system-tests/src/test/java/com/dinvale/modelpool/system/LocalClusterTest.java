@@ -9,6 +9,7 @@ import com.dinvale.modelpool.launcher.ClusterNode;
 import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.launcher.Directories;
 import com.dinvale.modelpool.launcher.NamespaceNetwork;
+import com.dinvale.modelpool.launcher.PortReservation;
 import com.dinvale.modelpool.launcher.Posix;
 import com.dinvale.modelpool.launcher.ProcessStat;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -28,9 +30,13 @@ class LocalClusterTest {
     @TempDir
     Path parent;
 
+    private PortReservation ports;
+
     @AfterEach
     void stopCluster() {
-        runCommand("down");
+        try (PortReservation _ = ports) {
+            runCommand("down");
+        }
     }
 
     @Test
@@ -48,6 +54,10 @@ class LocalClusterTest {
                 .allSatisfy(node -> assertThat(
                                 ProcessStat.read(node.pid()).orElseThrow().processGroup())
                         .isEqualTo(node.pid()));
+        // Otherwise a cluster of another test could take the ports while the nodes are down.
+        ports = new PortReservation(manifest.nodes().stream()
+                .map(node -> node.parseHttpAddress().port())
+                .collect(Collectors.toSet()));
         ClusterNode worker = manifest.selectNodes(NodeRole.WORKER).getFirst();
         Posix.sendSignal(-worker.pid(), Posix.SIGKILL);
         TestCluster.waitUntil("the worker to be reported dead", () -> countLiveWorkers() == 2);

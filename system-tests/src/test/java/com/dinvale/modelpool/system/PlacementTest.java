@@ -261,7 +261,7 @@ class PlacementTest {
         applyModel("paused", 1, cluster.pushModel("paused", 2, 6000));
         waitUntilServing("paused");
         String worker = cluster.findReadyWorkers("paused").getFirst();
-        cluster.getProcesses().pauseNode(worker);
+        cluster.pauseNode(worker);
         try {
             assertThat(cluster.runCommand("drain", worker).requireSuccess()).contains("is lost");
             assertThat(cluster.findReadyWorkers("paused")).isNotEmpty().doesNotContain(worker);

@@ -49,7 +49,7 @@ class ProxySystemTest {
                                 .filter(line -> line.matches("modelpool_proxy_gateways_ready.* 3.0"))
                                 .count()
                         == 2);
-        cluster.getProcesses().pauseNode("gateway-0");
+        cluster.pauseNode("gateway-0");
     }
 
     @AfterAll

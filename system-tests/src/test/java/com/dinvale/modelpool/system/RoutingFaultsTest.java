@@ -80,6 +80,7 @@ class RoutingFaultsTest {
     private void stopProcess(ProcessHandle process) {
         stoppedProcesses.add(process);
         Posix.sendSignal(process.pid(), Posix.SIGSTOP);
+        TestCluster.waitUntilStopped(process.pid());
     }
 
     private HttpResponse<String> sendRequest(String input) {
@@ -143,7 +144,7 @@ class RoutingFaultsTest {
     @Test
     void halfOfTheReplicasFailingAddsAttemptsOnlyWithinTheBudget() {
         deployModel("halved", 20, "30s");
-        cluster.getProcesses().pauseNode("worker-0");
+        cluster.pauseNode("worker-0");
         try {
             for (int round = 0; round < 10; round++) {
                 assertResults(startRequests(10));

@@ -10,7 +10,6 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,7 +55,7 @@ class StarvedProxyTest {
             long pid = proxy.process().pid();
             assertThat(Posix.sendSignal(pid, Posix.SIGSTOP)).isTrue();
             try {
-                TestCluster.waitUntil("the stop of the proxy's threads", () -> isStopped(pid));
+                TestCluster.waitUntilStopped(pid);
                 long startNanos = System.nanoTime();
                 try (Socket socket = sendRequest(proxy, REQUEST)) {
                     Thread.sleep(PAUSE);
@@ -70,12 +69,5 @@ class StarvedProxyTest {
                 Posix.sendSignal(pid, Posix.SIGCONT);
             }
         }
-    }
-
-    private static boolean isStopped(long pid) {
-        return CommandResult.runCommand(List.of("sh", "-c", "grep -hs ^State: /proc/" + pid + "/task/*/status"))
-                .output()
-                .lines()
-                .allMatch(state -> state.contains("stopped"));
     }
 }

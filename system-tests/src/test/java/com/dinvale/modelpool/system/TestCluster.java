@@ -10,6 +10,7 @@ import com.dinvale.modelpool.launcher.Installation;
 import com.dinvale.modelpool.launcher.LocalCluster;
 import com.dinvale.modelpool.launcher.NodeProcesses;
 import com.dinvale.modelpool.launcher.Polling;
+import com.dinvale.modelpool.launcher.ProcessStat;
 import com.dinvale.modelpool.launcher.SyntheticArtifact;
 import com.dinvale.modelpool.runtime.ProcessTree;
 import java.io.IOException;
@@ -19,14 +20,17 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -69,6 +73,34 @@ public final class TestCluster implements AutoCloseable {
                 return false;
             }
         });
+    }
+
+    /** Returns once no thread of {@code pid} executes. After SIGSTOP, they go on until one of them has been scheduled. */
+    public static void waitUntilStopped(long pid) {
+        waitUntil("the stop of process " + pid, () -> {
+            try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(pid), "task"))) {
+                Set<Character> states = threads.flatMap(
+                                thread -> ProcessStat.read(
+                                        Long.parseLong(thread.getFileName().toString()))
+                                        .stream())
+                        .map(ProcessStat::state)
+                        .collect(Collectors.toSet());
+                // A thread in state D stops before it leaves the kernel.
+                return states.contains('T') && !states.contains('R') && !states.contains('S');
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    static void pauseNode(NodeProcesses processes, String id) {
+        processes.pauseNode(id);
+        waitUntilStopped(processes.getNode(id).pid());
+    }
+
+    /** Returns once the node has stopped. */
+    public void pauseNode(String id) {
+        pauseNode(getProcesses(), id);
     }
 
     /** Runs a client command with {@code --dir} of this cluster. */
