@@ -16,6 +16,8 @@ dependencies: core 2:54, artifact 3:46, worker 5:04, controller 3:51, simulator 
 
 `bin/test` compiles once, and then runs one module for every four cores, the slowest first. Error Prone builds into `target/lint` as one of those jobs, since no test needs its classes. The system tests run last and alone.
 `core` and `simulator` run at niceness 19: they use virtual time, and the simulator's parallel streams would otherwise take every CPU from the tests that have real timeouts.
+`worker`, `controller` and `artifact` start only when the other modules and Error Prone have ended, which costs about 5 minutes: any busy process starves the model processes, whose niceness is 5 to 19.
+No test starts before the Python libraries are installed and written to the disk.
 
 For a while, `.ci/run` started `run.py --short` beside the modules' tests, which saved about 2.5 minutes. It runs alone at the end again, because its 17 nodes and those tests
 compete for CPU time, and one rare failure costs more than the saving. Running it beside other tests would also have exposed a bug of its harness, which a long run found first ([zone-outages.md](zone-outages.md#what-went-wrong)).
