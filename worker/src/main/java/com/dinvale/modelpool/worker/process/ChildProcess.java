@@ -27,20 +27,20 @@ final class ChildProcess {
     private static final Logger LOG = LoggerFactory.getLogger(ChildProcess.class);
     private static final int SIGNAL_STATUS_OFFSET = 128;
 
+    /** The bits of a status for {@code waitpid} that hold the fatal signal. */
+    private static final int WAIT_SIGNAL_MASK = 0x7f;
+
     /** SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE and SIGSEGV. */
     private static final Set<Integer> FATAL_SIGNALS = Set.of(4, 5, 6, 7, 8, 11);
 
     /** The exit status of a JVM that has caught a fatal signal. */
     private static final int JVM_CRASH_STATUS = 1;
 
-    /** The last field of {@code /proc/PID/stat} is the status for {@code waitpid}. */
-    private static final String CRASH_STAT_SUFFIX = " " + (JVM_CRASH_STATUS << Byte.SIZE) + "\n";
-
     /** A closed connection usually means an exit, whose status is worth this wait. */
-    static final long EXIT_STATUS_TIMEOUT_NANOS = 50_000_000;
+    private static final long EXIT_STATUS_TIMEOUT_NANOS = 50_000_000;
 
     static final String JVM_CRASH = "the model process exited with status " + JVM_CRASH_STATUS;
-    static final String DISCONNECTED = "the model process closed its connection";
+    private static final String DISCONNECTED = "the model process closed its connection";
     static final String STOPPED = "the model process is stopped by a signal";
 
     private static final int BULK_OOM_SCORE = 1000;
@@ -171,6 +171,36 @@ final class ChildProcess {
         }
     }
 
+    /**
+     * The process has closed a connection. {@code listener} gets the cause soon, also if the exit listener must wait for
+     * a thread that lacks a CPU. It may run before or after that one.
+     */
+    void reportDisconnection(ExitListener listener) {
+        context.loop().schedule(EXIT_STATUS_TIMEOUT_NANOS, () -> {
+            String stat = process == null ? "" : ProcessTree.readFile(process.pid(), "stat");
+            if (process != null && !process.isAlive()) {
+                reportExit(process.exitValue(), listener);
+            } else if (stat.isEmpty()) {
+                // The JDK has reaped the process, or has not returned it yet.
+                reportDisconnection(listener);
+            } else if (parseExitStatus(stat) != 0) {
+                reportExit(parseExitStatus(stat), listener);
+            } else {
+                listener.onExit(null, ReplicaCrash.Cause.EXTERNAL, DISCONNECTED);
+            }
+        });
+    }
+
+    /** Returns what {@link Process#exitValue} will return for the text of {@code /proc/PID/stat}, or 0 before the exit. */
+    static int parseExitStatus(String stat) {
+        String[] fields = stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1);
+        // The last field is the status for waitpid, or the signal that has stopped the process.
+        int waitStatus =
+                stat.isEmpty() || fields[0].equalsIgnoreCase("T") ? 0 : Integer.parseInt(fields[fields.length - 1]);
+        int signal = waitStatus & WAIT_SIGNAL_MASK;
+        return signal == 0 ? waitStatus >> Byte.SIZE : SIGNAL_STATUS_OFFSET + signal;
+    }
+
     private void reportExit(int status, ExitListener listener) {
         switch (status) {
             case ModelProtocol.OUT_OF_MEMORY_STATUS ->
@@ -208,7 +238,7 @@ final class ChildProcess {
     boolean hasCrashed() {
         return process != null
                 && !hasProgram
-                && ProcessTree.readFile(process.pid(), "stat").endsWith(CRASH_STAT_SUFFIX);
+                && parseExitStatus(ProcessTree.readFile(process.pid(), "stat")) == JVM_CRASH_STATUS;
     }
 
     private ReplicaCrash.Cause classifyExit(int status) {

@@ -155,17 +155,21 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
 
     private void onExit(ReplicaFailure.@Nullable Kind kind, ReplicaCrash.Cause cause, String message) {
         Runnable report = () -> {
-            if (kind == ReplicaFailure.Kind.MEMORY_EXCEEDED && memory.isLoadLimited()) {
-                reportExcessMemory();
-            } else {
-                reportFailure(kind == null ? getCrashKind() : kind, cause, addDetail(message));
-            }
+            reportExit(kind, cause, message);
             finishExit();
         };
         if (control == null) {
             report.run();
         } else {
             control.runAfterClose(report);
+        }
+    }
+
+    private void reportExit(ReplicaFailure.@Nullable Kind kind, ReplicaCrash.Cause cause, String message) {
+        if (kind == ReplicaFailure.Kind.MEMORY_EXCEEDED && memory.isLoadLimited()) {
+            reportExcessMemory();
+        } else {
+            reportFailure(kind == null ? getCrashKind() : kind, cause, addDetail(message));
         }
     }
 
@@ -440,10 +444,7 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
     public void onDisconnected(ModelConnection connection) {
         if (connection.equals(control) || threads.stream().anyMatch(thread -> thread.connection.equals(connection))) {
             checkCrash();
-            context.loop()
-                    .schedule(
-                            ChildProcess.EXIT_STATUS_TIMEOUT_NANOS,
-                            () -> reportFailure(getCrashKind(), ChildProcess.DISCONNECTED));
+            child.reportDisconnection(this::reportExit);
         }
     }
 

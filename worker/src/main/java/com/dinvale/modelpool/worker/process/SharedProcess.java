@@ -340,17 +340,13 @@ final class SharedProcess implements ModelConnection.Listener, LoadReservations.
                 || findLoader(connection) != null
                 || threads.stream().anyMatch(thread -> thread.connection.equals(connection))) {
             checkCrash();
-            context.loop()
-                    .schedule(
-                            ChildProcess.EXIT_STATUS_TIMEOUT_NANOS,
-                            () -> failProcess(ReplicaCrash.Cause.EXTERNAL, ChildProcess.DISCONNECTED));
+            child.reportDisconnection(this::reportExit);
         }
     }
 
     private void onExit(ReplicaFailure.@Nullable Kind failureKind, ReplicaCrash.Cause cause, String message) {
         Runnable report = () -> {
-            failProcess(
-                    cause, failureKind == ReplicaFailure.Kind.MEMORY_EXCEEDED ? "a model exceeds its memory" : message);
+            reportExit(failureKind, cause, message);
             for (Loader loader : loaders) {
                 if (loader.replica != null) {
                     loader.replica.abandonLoad();
@@ -364,6 +360,10 @@ final class SharedProcess implements ModelConnection.Listener, LoadReservations.
         } else {
             control.runAfterClose(report);
         }
+    }
+
+    private void reportExit(ReplicaFailure.@Nullable Kind failureKind, ReplicaCrash.Cause cause, String message) {
+        failProcess(cause, failureKind == ReplicaFailure.Kind.MEMORY_EXCEEDED ? "a model exceeds its memory" : message);
     }
 
     private void failProcess(ReplicaCrash.Cause cause, String message) {
