@@ -200,7 +200,7 @@ class BatchingTest {
 
     private static List<Long> readValues(List<Reply> replies) {
         return replies.stream()
-                .map(reply -> reply.outputs().getFirst().getData().getLong())
+                .map(reply -> reply.requireOutput().getData().getLong())
                 .toList();
     }
 
@@ -252,12 +252,13 @@ class BatchingTest {
                     new long[] {2},
                     shape.putLong(2000).putLong(2000).flip());
 
-            List<CompletableFuture<Reply>> replies = IntStream.range(0, 3)
-                    .mapToObj(_ -> worker.sendRequest("model", input))
-                    .toList();
-            assertThat(worker.countBusySlots()).isEqualTo(4);
+            List<CompletableFuture<Reply>> replies = new ArrayList<>();
+            int busySlotCount = worker.sendAndRead(
+                    () -> IntStream.range(0, 3).forEach(_ -> replies.add(worker.sendRequest("model", input))),
+                    worker::countBusySlots);
+            assertThat(busySlotCount).isEqualTo(4);
 
-            assertThat(replies).allMatch(reply -> reply.join().outputs().size() == 1);
+            assertThat(replies).allSatisfy(reply -> reply.join().requireOutput());
             long minCpuNanos = replies.stream()
                     .mapToLong(reply -> reply.join().message().getCompleted().getCpuNanos())
                     .min()

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.worker;
 
+import static com.dinvale.modelpool.worker.WorkerFixture.readStatusField;
 import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +22,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -82,18 +84,6 @@ class ContainmentTest {
                 data.putLong(size).putLong(size).flip());
     }
 
-    /** Returns an empty value if the thread has exited. */
-    private static String readStatusField(Path procDirectory, String name) {
-        try (Stream<String> lines = Files.lines(procDirectory.resolve("status"))) {
-            return lines.filter(line -> line.startsWith(name + ":"))
-                    .findFirst()
-                    .orElseThrow()
-                    .split("\\s+", -1)[1];
-        } catch (IOException e) {
-            return "";
-        }
-    }
-
     private static List<String> listRequestThreadCpus(ProcessHandle process) {
         return Stream.of(new File("/proc/" + process.pid() + "/task").listFiles())
                 .map(File::toPath)
@@ -116,15 +106,15 @@ class ContainmentTest {
         loadModel("bulk", Priority.BULK, compute, 600);
         loadModel("standard", Priority.STANDARD, "wait", 900);
 
-        List<CompletableFuture<Reply>> replies = Stream.of("bulk", "bulk", "standard", "standard")
-                .map(name -> worker.sendRequest(name, INPUT))
-                .toList();
+        List<CompletableFuture<Reply>> replies = new ArrayList<>();
+        worker.runOnLoop(_ -> Stream.of("bulk", "bulk", "standard", "standard")
+                .forEach(name -> replies.add(worker.sendRequest(name, INPUT))));
 
         assertThat(worker.sendProbe("bulk").join().message().getProbeReply().getHealthy())
                 .isTrue();
         assertThat(replies.subList(0, 2)).allSatisfy(reply -> {
             Completed completed = reply.join().message().getCompleted();
-            assertThat(reply.join().outputs()).hasSize(1);
+            reply.join().requireOutput();
             assertThat(completed.getPreemptedNanos()).isGreaterThanOrEqualTo(800_000_000);
             assertThat(completed.getCpuNanos()).isGreaterThanOrEqualTo(600_000_000);
             assertThat(completed.getServiceNanos()).isGreaterThan(300_000_000);
@@ -137,17 +127,18 @@ class ContainmentTest {
         loadModel("standard", Priority.STANDARD, "wait", 1000);
         List<String> before = listRequestThreadCpus(bulk);
 
-        List<CompletableFuture<Reply>> replies = Stream.of("bulk", "bulk", "standard")
-                .map(name -> worker.sendRequest(name, INPUT))
-                .toList();
-        assertThat(worker.countBusySlots()).isEqualTo(2);
+        List<CompletableFuture<Reply>> replies = new ArrayList<>();
+        List<String> during = worker.sendAndRead(
+                () -> Stream.of("bulk", "bulk", "standard")
+                        .forEach(name -> replies.add(worker.sendRequest(name, INPUT))),
+                () -> {
+                    assertThat(worker.countBusySlots()).isEqualTo(2);
+                    return listRequestThreadCpus(bulk);
+                });
 
-        assertThat(listRequestThreadCpus(bulk).stream().distinct())
-                .singleElement()
-                .asString()
-                .matches("\\d+");
-        assertThat(replies).allMatch(reply -> reply.join().outputs().size() == 1);
-        assertThat(listRequestThreadCpus(bulk)).containsAnyElementsOf(before);
+        assertThat(during.stream().distinct()).singleElement().asString().matches("\\d+");
+        assertThat(replies).allSatisfy(reply -> reply.join().requireOutput());
+        worker.runOnLoop(_ -> assertThat(listRequestThreadCpus(bulk)).containsAnyElementsOf(before));
     }
 
     @ParameterizedTest
@@ -165,7 +156,7 @@ class ContainmentTest {
         assertThat(reply.join().message().getRefused().getCause()).isEqualTo(Refused.Cause.CANCELLED);
         waitUntil("a free slot", () -> worker.countBusySlots() == 0);
         Duration cpuTime = process.info().totalCpuDuration().orElseThrow();
-        assertThat(worker.sendRequest("model", INPUT).join().outputs()).hasSize(1);
+        worker.sendRequest("model", INPUT).join().requireOutput();
         assertThat(process.info().totalCpuDuration().orElseThrow().minus(cpuTime))
                 .isLessThan(Duration.ofMillis(2200));
     }
@@ -174,25 +165,26 @@ class ContainmentTest {
     void operatorThatCannotBeStoppedLosesItsSlotAndItsRetriesFailAtOnce() throws IOException {
         loadSquareModel(1 << 30);
         ProcessHandle process = worker.listProcesses().getFirst();
-        // The multiplication takes 10 s or more.
-        Tensor poison = createShape(10_000);
-
-        // A deadline that falls before the multiplication stops the request, so the timeout grows.
-        Duration timeout = Duration.ofMillis(500);
-        while (listRequestThreadCpus(process).size() == 2) {
-            Reply reply = worker.sendRequest("square", timeout, poison).join();
-            assertThat(reply.message().getRefused().getCause()).isEqualTo(Refused.Cause.EXPIRED);
-            waitUntil("a free slot", () -> worker.countBusySlots() == 0);
-            timeout = timeout.multipliedBy(2);
-        }
-
+        Path procDirectory = Path.of("/proc/" + process.pid());
         loadModel("other", Priority.STANDARD, "wait", 2000);
+        long idleKib = Long.parseLong(readStatusField(procDirectory, "RssAnon"));
+        // The multiplication takes 10 s or more. Its input has 382 MiB, and an earlier cancellation would end the
+        // request.
+        Tensor poison = createShape(10_000);
+        CompletableFuture<Reply> cancelled = worker.sendRequest("square", poison);
+        waitUntil(
+                "the multiplication to begin",
+                () -> Long.parseLong(readStatusField(procDirectory, "RssAnon")) > idleKib + (400 << 10));
+
+        worker.cancelLastRequest();
+
+        assertThat(cancelled.join().message().getRefused().getCause()).isEqualTo(Refused.Cause.CANCELLED);
+        assertThat(listRequestThreadCpus(process)).hasSize(3);
         List<CompletableFuture<Reply>> others =
                 List.of(worker.sendRequest("other", INPUT), worker.sendRequest("other", INPUT));
         waitUntil(
                 "the detached request to stop while no slot is idle",
-                () -> readStatusField(Path.of("/proc/" + process.pid()), "State")
-                        .equals("T"));
+                () -> readStatusField(procDirectory, "State").equals("T"));
         others.forEach(CompletableFuture::join);
         worker.evictModel("other");
         waitUntil("the other process to exit", () -> worker.listProcesses().size() == 1);
@@ -208,7 +200,7 @@ class ContainmentTest {
         assertThat(Stream.generate(() -> worker.sendRequest("square", createShape(100)))
                         .limit(4)
                         .toList())
-                .allMatch(reply -> reply.join().outputs().size() == 1);
+                .allSatisfy(reply -> reply.join().requireOutput());
         assertThat(worker.listProcesses()).containsExactly(process);
     }
 
@@ -224,8 +216,7 @@ class ContainmentTest {
         assertThat(completed.getErrorMessage()).isEqualTo("the request needs more than the model's memory of 16MiB");
         assertThat(Long.parseLong(readStatusField(Path.of("/proc/" + process.pid()), "VmHWM")))
                 .isLessThan(200 << 10);
-        assertThat(worker.sendRequest("square", createShape(1000)).join().outputs())
-                .hasSize(1);
+        worker.sendRequest("square", createShape(1000)).join().requireOutput();
     }
 
     @Test
@@ -267,7 +258,7 @@ class ContainmentTest {
 
             assertThat(excessive.join().message().getCompleted().getErrorMessage())
                     .isEqualTo("the request needs more than the model's memory of 32MiB");
-            assertThat(sendRowLoop(10).join().outputs()).hasSize(1);
+            sendRowLoop(10).join().requireOutput();
         }
     }
 
@@ -343,7 +334,7 @@ class ContainmentTest {
 
             assertThat(excessive.join().message().getCompleted().getErrorMessage())
                     .isEqualTo("the request needs more than the model's memory of 32MiB");
-            assertThat(sendTextCopies(100).join().outputs()).hasSize(1);
+            sendTextCopies(100).join().requireOutput();
         }
     }
 
@@ -373,10 +364,9 @@ class ContainmentTest {
             assertThat(List.of(
                             worker.sendRequest("square", createShape(size)),
                             worker.sendRequest("square", createShape(2000 - size / 2))))
-                    .allMatch(reply -> reply.join().outputs().size() == 1);
+                    .allSatisfy(reply -> reply.join().requireOutput());
         }
-        assertThat(worker.sendRequest("square", createShape(3000)).join().outputs())
-                .hasSize(1);
+        worker.sendRequest("square", createShape(3000)).join().requireOutput();
     }
 
     @Test
@@ -394,7 +384,7 @@ class ContainmentTest {
         assertThat(stopped.join().message().getCompleted().getErrorMessage())
                 .isEqualTo("the request needs more than the model's memory of 96MiB");
         Reply repeated = worker.sendRequest("square", createShape(4000)).join();
-        assertThat(repeated.outputs()).as("%s", repeated.message()).hasSize(1);
+        repeated.requireOutput();
     }
 
     @Test
@@ -427,8 +417,7 @@ class ContainmentTest {
 
         for (int count = 0; count < 20; count++) {
             long initialFaultCount = countPageFaults();
-            assertThat(worker.sendRequest("square", createShape(1000)).join().outputs())
-                    .hasSize(1);
+            worker.sendRequest("square", createShape(1000)).join().requireOutput();
             minFaultCount = Math.min(minFaultCount, countPageFaults() - initialFaultCount);
         }
 
@@ -443,13 +432,12 @@ class ContainmentTest {
         loadSquareModel(192 << 20);
         Path process = Path.of("/proc/" + worker.listProcesses().getFirst().pid());
         var _ = worker.sendRequest("square", createShape(5000));
-        long cancelledId = worker.getLastMessageId();
+
         waitUntil("the multiplication to begin", () -> Long.parseLong(readStatusField(process, "RssAnon")) > 170 << 10);
-        worker.sendCancel(cancelledId);
-        waitUntil("the request to lose its slot", () -> worker.countBusySlots() == 0);
+        worker.cancelLastRequest();
 
         Reply reply = worker.sendRequest("square", createShape(5001)).join();
 
-        assertThat(reply.outputs()).as("%s", reply.message()).hasSize(1);
+        reply.requireOutput();
     }
 }

@@ -1,7 +1,10 @@
 package com.dinvale.modelpool.worker;
 
+import com.dinvale.modelpool.api.ThreadScheduling;
 import com.dinvale.modelpool.runtime.Linux;
 import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Keeps one CPU busy until it is closed. */
 final class CpuStarvation implements AutoCloseable {
@@ -17,14 +20,22 @@ final class CpuStarvation implements AutoCloseable {
     private volatile boolean closed;
 
     CpuStarvation() {
+        CompletableFuture<Void> bound = new CompletableFuture<>();
         Thread.ofPlatform().daemon().start(() -> {
             BitSet cpus = new BitSet();
             cpus.set(CPU);
             Linux.setAffinity(0, cpus);
+            bound.complete(null);
             while (!closed) {
                 Thread.onSpinWait();
             }
         });
+        bound.join();
+    }
+
+    /** Ends the idle policy of {@link #SPIN_COMMAND} in {@code processes}, because other processes may use that CPU too. */
+    static void raisePriority(List<ProcessHandle> processes) {
+        processes.forEach(process -> ThreadScheduling.setScheduling((int) process.pid(), /* idle= */ false, 0, 0));
     }
 
     @Override

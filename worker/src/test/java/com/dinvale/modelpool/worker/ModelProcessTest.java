@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.worker;
 
+import static com.dinvale.modelpool.worker.WorkerFixture.readStatusField;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -68,17 +69,6 @@ class ModelProcessTest {
                 .isZero();
     }
 
-    private static String readStatusField(Path procDirectory, String name) {
-        try (Stream<String> lines = Files.lines(procDirectory.resolve("status"))) {
-            return lines.filter(line -> line.startsWith(name + ":"))
-                    .findFirst()
-                    .orElseThrow()
-                    .split("\\s+", -1)[1];
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     private Completed runRequest(String model, Tensor... inputs) {
         return worker.sendRequest(model, inputs).join().message().getCompleted();
     }
@@ -96,8 +86,7 @@ class ModelProcessTest {
 
             Tensor output = worker.sendRequest("model", Tensor.createBytes("input", input))
                     .join()
-                    .outputs()
-                    .getFirst();
+                    .requireOutput();
 
             assertThat(output.getName()).isEqualTo("output");
             assertThat(UTF_8.decode(output.getData().position(4)).toString())
@@ -152,7 +141,7 @@ class ModelProcessTest {
                 WorkerFixture.Reply reply = replies.get(index).join();
                 MessageDigest expected = Digests.createSha256();
                 expected.update(header.getBytes(UTF_8));
-                assertThat(UTF_8.decode(reply.outputs().getFirst().getData()).toString())
+                assertThat(UTF_8.decode(reply.requireOutput().getData()).toString())
                         .endsWith(HexFormat.of().formatHex(expected.digest(new byte[index])));
                 maxBatchSize =
                         Math.max(maxBatchSize, reply.message().getCompleted().getBatchSize());
@@ -183,15 +172,18 @@ class ModelProcessTest {
         worker.loadModel(worker.createModel("model", "{\"compute_ms\": 200, \"compute\": \"" + compute + "\"}"));
         runRequest("model", INPUT);
         BitSet cpus = new BitSet();
-        cpus.set(Linux.getAffinity().length() - 1);
+        cpus.set(CpuStarvation.CPU);
+        long pid = worker.listProcesses().getFirst().pid();
+        Runnable bindThreads =
+                () -> ProcessTree.listThreads(pid).forEach(threadId -> Linux.setAffinity(threadId, cpus));
 
         Completed completed;
         try (CpuStarvation _ = new CpuStarvation()) {
+            bindThreads.run();
             var reply = worker.sendRequest("model", INPUT);
             while (!reply.isDone()) {
                 // The worker may bind the thread too.
-                ProcessTree.listThreads(worker.listProcesses().getFirst().pid())
-                        .forEach(threadId -> Linux.setAffinity(threadId, cpus));
+                bindThreads.run();
                 Thread.sleep(5);
             }
             completed = reply.join().message().getCompleted();
@@ -230,7 +222,7 @@ class ModelProcessTest {
                         "input 'input' is given twice",
                         "input 'input' has datatype INT8 and shape [1]; expected BYTES and [1]",
                         "the model has no input 'other'; its inputs are [input]");
-        assertThat(worker.sendRequest("model", INPUT).join().outputs()).hasSize(1);
+        worker.sendRequest("model", INPUT).join().requireOutput();
     }
 
     @ParameterizedTest
@@ -279,18 +271,17 @@ class ModelProcessTest {
 
         assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.MEMORY_EXCEEDED);
         assertThat(worker.failures).extracting(ReplicaFailure::getModel).containsExactly("large");
-        assertThat(worker.sendRequest("neighbour", INPUT).join().outputs()).hasSize(1);
+        worker.sendRequest("neighbour", INPUT).join().requireOutput();
     }
 
     @Test
     void failsTheRunningRequestsOfACrashedProcess() throws IOException {
         worker.loadModel(worker.createModel("model", "{\"compute_ms\": 2500, \"compute\": \"wait\"}"));
         ProcessHandle process = worker.listProcesses().getFirst();
-        var replies = Stream.generate(() -> worker.sendRequest("model", INPUT))
-                .limit(6)
-                .toList();
-        assertThat(worker.isReady("model")).isTrue();
-        process.destroyForcibly();
+        List<CompletableFuture<WorkerFixture.Reply>> replies = new ArrayList<>();
+        worker.sendAndRead(
+                () -> IntStream.range(0, 6).forEach(_ -> replies.add(worker.sendRequest("model", INPUT))),
+                process::destroyForcibly);
 
         assertThat(replies)
                 .filteredOn(reply -> reply.join().message().getCompleted().getStatus() == Completed.Status.MODEL_FAILED)
@@ -362,7 +353,7 @@ class ModelProcessTest {
                 .toList();
         worker.evictModel("model");
 
-        assertThat(replies).allMatch(reply -> reply.join().outputs().size() == 1);
+        assertThat(replies).allSatisfy(reply -> reply.join().requireOutput());
         WorkerFixture.waitUntil("the memory to be released", () -> worker.getReservedBytes() == 0);
         assertThat(worker.failures).isEmpty();
     }
@@ -387,7 +378,9 @@ class ModelProcessTest {
                 "only the critical model's first slot to use CPU " + exclusiveCpu,
                 () -> listThreadsOnCpu(critical, exclusiveCpu).equals(List.of("slot-0")));
         // The scheduler gives this thread no request while the slot is exclusive.
-        assertThat(listThreadsOnCpu(standard, exclusiveCpu)).containsExactly("slot-0");
+        WorkerFixture.waitUntil(
+                "only the standard model's first slot to use CPU " + exclusiveCpu,
+                () -> listThreadsOnCpu(standard, exclusiveCpu).equals(List.of("slot-0")));
         assertThat(readNice(standard)).isGreaterThan(readNice(critical));
     }
 

@@ -123,22 +123,32 @@ class ProcessRuntimeTest extends ProgramFixture {
         assertThat(runCommand("cat " + key + " 2>&1; true")).endsWith("Permission denied\n");
     }
 
+    /** Occupies the slot with requests of a higher priority, until the program has been seen stopped. */
+    private void preemptUntilTreeStops() throws IOException {
+        worker.loadModel(worker.createModel("standard", "{\"compute_ms\": 500, \"compute\": \"wait\"}"));
+        waitUntil("the tree to stop", () -> {
+            CompletableFuture<Reply> reply = worker.sendRequest("standard", Tensor.createBytes("input", new byte[1]));
+            waitUntil("the stop or the reply", () -> reply.isDone() || isTreeStopped());
+            boolean stopped = isTreeStopped();
+            reply.join().requireOutput();
+            return stopped;
+        });
+    }
+
     @Test
     void preemptionStopsTheWholeTreeAndEvictionKillsItsOrphans() throws IOException {
         loadProgram("");
         runCommand("(setsid sleep 1001 >/dev/null 2>&1 &)");
-        worker.loadModel(worker.createModel("standard", "{\"compute_ms\": 2000, \"compute\": \"wait\"}"));
         Path trigger = directory.resolve("trigger");
         new ProcessBuilder("mkfifo", trigger.toString()).start().onExit().join();
         CompletableFuture<Reply> preempted = sendCommand("cat " + trigger);
-        waitUntil("the request to start", () -> listProgramProcesses().size() >= 3);
+        // A process that waits in vfork for a stopped child is not shown as stopped.
+        waitForDescendants(trigger.toString());
 
-        CompletableFuture<Reply> preempting = worker.sendRequest("standard", Tensor.createBytes("input", new byte[1]));
-        waitForTreeToStop();
-        preempting.join();
+        preemptUntilTreeStops();
         Files.writeString(trigger, "resumed");
 
-        assertThat(preempted.join().outputs()).hasSize(1);
+        preempted.join().requireOutput();
         List<ProcessHandle> processes = listProgramProcesses();
         worker.evictModel("model");
         waitUntil("the memory to be released", () -> worker.getReservedBytes() == 1 << 20);
@@ -149,19 +159,28 @@ class ProcessRuntimeTest extends ProgramFixture {
     @Test
     void programThatIgnoresACancellationLosesItsSlotAndKeepsServing() throws IOException {
         loadProgram("");
-        Tensor input = Tensor.createBytes("BYTES", "sleep 1002".getBytes(UTF_8));
+        CompletableFuture<Reply> reply = sendCommand("sleep 1002");
+        waitForDescendants("1002");
+
+        worker.cancelLastRequest();
+
+        assertThat(reply.join().message().getRefused().getCause()).isEqualTo(Refused.Cause.CANCELLED);
+        assertThat(worker.lastInput.refCnt()).isZero();
+        preemptUntilTreeStops();
+        assertThat(runCommand("printf served")).isEqualTo("served");
+        assertThat(worker.failures).isEmpty();
+    }
+
+    @Test
+    void expiredRequestReleasesItsInputAndItsSlot() throws IOException {
+        loadProgram("");
+        Tensor input = Tensor.createBytes("BYTES", "sleep 1005".getBytes(UTF_8));
 
         Reply reply = worker.sendRequest("model", Duration.ofMillis(500), input).join();
 
         assertThat(reply.message().getRefused().getCause()).isEqualTo(Refused.Cause.EXPIRED);
         assertThat(worker.lastInput.refCnt()).isZero();
-        waitUntil("the slot to be free", () -> worker.countBusySlots() == 0);
-        worker.loadModel(worker.createModel("standard", "{\"compute_ms\": 2000, \"compute\": \"wait\"}"));
-        CompletableFuture<Reply> other = worker.sendRequest("standard", Tensor.createBytes("input", new byte[1]));
-        waitForTreeToStop();
-        other.join();
         assertThat(runCommand("printf served")).isEqualTo("served");
-        assertThat(worker.failures).isEmpty();
     }
 
     @Test
@@ -170,9 +189,8 @@ class ProcessRuntimeTest extends ProgramFixture {
         Path marker = Files.createFile(directory.resolve("marker"));
 
         for (int index = 0; index < 9; index++) {
-            String command = "while [ -e %s ]; do sleep 0.1; done; : %d".formatted(marker, index);
-            worker.sendRequest("model", Duration.ofMillis(200), Tensor.createBytes("BYTES", command.getBytes(UTF_8)))
-                    .join();
+            startCommand("while [ -e %s ]; do sleep 0.1; done; : %d".formatted(marker, index));
+            worker.sendCancel(worker.getLastMessageId());
         }
         // Three checks of the watchdog.
         Thread.sleep(1500);
@@ -186,15 +204,14 @@ class ProcessRuntimeTest extends ProgramFixture {
     void programThatIgnoresMoreThanEightCancellationsIsKilled() throws IOException {
         loadProgram("");
 
-        for (int index = 0; worker.failures.isEmpty(); index++) {
-            assertThat(index).isLessThan(100);
-            Tensor input = Tensor.createBytes("BYTES", ("sleep " + (2000 + index)).getBytes(UTF_8));
-            worker.sendRequest("model", Duration.ofMillis(200), input).join();
+        for (int index = 0; index < 9; index++) {
+            startCommand("sleep " + (2000 + index) + "; true");
+            worker.sendCancel(worker.getLastMessageId());
         }
 
         ReplicaFailure failure = worker.waitForFailure();
         assertThat(failure.getKind()).isEqualTo(ReplicaFailure.Kind.HUNG);
-        assertThat(failure.getMessage()).contains("cancelled requests");
+        assertThat(failure.getMessage()).contains("does not end 9 cancelled requests");
     }
 
     @Test
@@ -215,6 +232,8 @@ class ProcessRuntimeTest extends ProgramFixture {
             assertThat(worker.failures).isEmpty();
         }
 
+        CpuStarvation.raisePriority(listProgramProcesses());
+
         assertThat(worker.waitForFailure().getMessage()).contains("does not end 9 cancelled requests");
     }
 
@@ -232,6 +251,8 @@ class ProcessRuntimeTest extends ProgramFixture {
             Thread.sleep(loadTimeout.plusSeconds(3));
             assertThat(worker.failures).isEmpty();
         }
+
+        CpuStarvation.raisePriority(listProgramProcesses());
 
         assertThat(worker.waitForFailure().getMessage()).contains("--load-timeout of 4 s");
     }
@@ -315,7 +336,6 @@ class ProcessRuntimeTest extends ProgramFixture {
         Reply reply = worker.sendRequest("model", new Tensor("x", DataType.FP32, new long[] {1}, one))
                 .join();
 
-        assertThat(UTF_8.decode(reply.outputs().getFirst().getData()).toString())
-                .isEqualTo("abcd");
+        assertThat(UTF_8.decode(reply.requireOutput().getData()).toString()).isEqualTo("abcd");
     }
 }

@@ -2,7 +2,6 @@ package com.dinvale.modelpool.worker;
 
 import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
@@ -74,23 +73,28 @@ abstract class ProgramFixture {
     }
 
     String runCommand(String command) {
-        Reply reply = sendCommand(command).join();
-        assertThat(reply.outputs()).as("%s", reply.message()).hasSize(1);
-        return UTF_8.decode(reply.outputs().getFirst().getData().position(Integer.BYTES))
+        return UTF_8.decode(
+                        sendCommand(command).join().requireOutput().getData().position(Integer.BYTES))
                 .toString();
     }
 
+    /** Returns once the program runs {@code command}, so that a cancellation does not overtake it. */
+    CompletableFuture<Reply> startCommand(String command) {
+        CompletableFuture<Reply> reply = sendCommand(command);
+        waitForDescendants(command);
+        return reply;
+    }
+
     List<ProcessHandle> waitForDescendants(String argument) {
-        ProcessHandle root = worker.listProcesses().getFirst();
         waitUntil(
                 "a process with argument " + argument,
-                () -> root.descendants()
+                () -> listProgramProcesses().stream()
                         .anyMatch(process -> process.info()
                                 .arguments()
                                 .map(List::of)
                                 .orElse(List.of())
                                 .contains(argument)));
-        return root.descendants().toList();
+        return listProgramProcesses();
     }
 
     static boolean isGone(ProcessHandle process) {
@@ -104,10 +108,12 @@ abstract class ProgramFixture {
                 .toList();
     }
 
+    boolean isTreeStopped() {
+        return listProgramProcesses().stream()
+                .allMatch(process -> ProcessTree.isStopped(ProcessTree.readFile(process.pid(), "status")));
+    }
+
     void waitForTreeToStop() {
-        waitUntil(
-                "the tree to stop",
-                () -> listProgramProcesses().stream()
-                        .allMatch(process -> ProcessTree.isStopped(ProcessTree.readFile(process.pid(), "status"))));
+        waitUntil("the tree to stop", this::isTreeStopped);
     }
 }

@@ -1,13 +1,11 @@
 package com.dinvale.modelpool.worker;
 
 import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.dinvale.modelpool.api.proto.Completed;
-import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.runtime.ModelMain;
 import com.dinvale.modelpool.runtime.ModelProtocol;
 import com.dinvale.modelpool.runtime.SecretFiles;
@@ -34,10 +32,8 @@ class ProgramLifecycleTest extends ProgramFixture {
     void cancelledRequestEndsOnAnIdleSlot() throws IOException {
         loadProgram("");
         Path marker = Files.createFile(directory.resolve("marker"));
-        String command = "while [ -e %1$s ]; do sleep 0.1; done; touch %1$s".formatted(marker);
-        worker.sendRequest("model", Duration.ofMillis(500), Tensor.createBytes("BYTES", command.getBytes(UTF_8)))
-                .join();
-        waitUntil("the slot to be free", () -> worker.countBusySlots() == 0);
+        startCommand("while [ -e %1$s ]; do sleep 0.1; done; touch %1$s".formatted(marker));
+        worker.cancelLastRequest();
         worker.sendProbe("model").join();
 
         Files.delete(marker);

@@ -77,7 +77,7 @@ class ProgramParametersTest extends ProgramFixture {
                 ParameterRecords.encodeParameters(List.of(new Parameter(INPUT, "x", "content_type", "str"))),
                 ParameterRecords.encodeRequestId("caller"));
 
-        assertThat(reply.outputs()).as("%s", reply.message()).hasSize(1);
+        reply.requireOutput();
         assertThat(reply.parameters())
                 .containsAll(parameters)
                 .contains(new Parameter(OUTPUT, "x", "content_type", "str"))

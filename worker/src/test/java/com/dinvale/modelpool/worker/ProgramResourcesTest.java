@@ -13,9 +13,11 @@ import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.runtime.Linux;
+import com.dinvale.modelpool.runtime.ProcessTree;
 import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -100,9 +102,25 @@ class ProgramResourcesTest extends ProgramFixture {
     void backgroundProcessIsLimitedBetweenRequests() throws IOException {
         loadProgram("");
 
-        runCommand("(sleep 1; " + TOUCH_COMMAND.formatted(200, 100) + ") >/dev/null &");
+        runCommand("mkfifo ~/start; (cat ~/start; " + TOUCH_COMMAND.formatted(200, 100) + ") >/dev/null &");
+        Files.writeString(directory.resolve("run/1/home/start"), "");
 
         assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.MEMORY_EXCEEDED);
+    }
+
+    /** Waits until the program's monitor has slept several times. */
+    private void waitForMonitorTicks() {
+        int threadId = ProcessTree.listThreads(worker.listProcesses().getFirst().pid()).stream()
+                .filter(id -> ProcessTree.readFile(id, "comm").equals("program-monitor\n"))
+                .findAny()
+                .orElseThrow();
+        long initialCount = countSleeps(threadId);
+        waitUntil("ticks of the program's monitor", () -> countSleeps(threadId) >= initialCount + 4);
+    }
+
+    private static long countSleeps(int threadId) {
+        return Long.parseLong(ProcessTree.readFile(threadId, "status")
+                .replaceFirst("(?s).*\nvoluntary_ctxt_switches:\t(\\d+).*", "$1"));
     }
 
     /** The program has about 110 MiB. It ignores every element but the first, and 20 MiB of those give an allowance of 80. */
@@ -126,7 +144,11 @@ class ProgramResourcesTest extends ProgramFixture {
     @Test
     void allowanceForInputsEndsWithThem() throws IOException {
         sendLargeInput("", TOUCH_COMMAND.formatted(40, 1) + "; exit 2");
-        runCommand("sleep 0.3");
+        // The first sample after the request still counts its inputs, and only a program that has run is sampled.
+        for (int count = 0; count < 2; count++) {
+            runCommand("true");
+            waitForMonitorTicks();
+        }
 
         assertMemoryExceeded(TOUCH_COMMAND.formatted(40, 20));
     }
@@ -169,7 +191,7 @@ class ProgramResourcesTest extends ProgramFixture {
                     os.posix_fallocate(descriptor, 0, 10 << 20)
                     libc.mmap(None, 1, 1, 1, descriptor, 0)
                     os.close(descriptor)
-                time.sleep(2)'""").join().message().getCompleted();
+                time.sleep(20)'""").join().message().getCompleted();
 
         assertThat(completed.getStatus()).as("status beyond the memory limit").isEqualTo(Completed.Status.MODEL_FAILED);
     }
@@ -276,15 +298,26 @@ class ProgramResourcesTest extends ProgramFixture {
         worker.close();
         worker = new WorkerFixture(directory, cpuCount);
         loadProgram("");
-        String countCpus = "python3 -c \"import os; print(max(len(os.sched_getaffinity(int(id)))"
-                + " for id in os.listdir('/proc/$PPID/task')), end='')\"";
+        long pid = Long.parseLong(runCommand("printf $PPID"));
 
-        var earlier = sendCommand("until [ -e ~/done ]; do sleep 0.01; done");
-        waitForDescendants("until [ -e ~/done ]; do sleep 0.01; done");
+        var first = startCommand("until [ -e ~/first ]; do sleep 0.01; done");
+        var second = startCommand("until [ -e ~/second ]; do sleep 0.01; done");
+        waitUntil("two CPUs for two requests", () -> countMaxThreadCpus(pid) == 2);
 
-        assertThat(runCommand("sleep 0.4; " + countCpus)).isEqualTo("2");
-        assertThat(runCommand("touch ~/done; sleep 0.6; " + countCpus)).isEqualTo("1");
-        assertThat(earlier.join().outputs()).hasSize(1);
+        Files.createFile(directory.resolve("run/1/home/first"));
+        first.join().requireOutput();
+        waitUntil("one CPU for one request", () -> countMaxThreadCpus(pid) == 1);
+
+        Files.createFile(directory.resolve("run/1/home/second"));
+        second.join().requireOutput();
+    }
+
+    private static int countMaxThreadCpus(long pid) {
+        return ProcessTree.listThreads(pid).stream()
+                .map(threadId -> WorkerFixture.readStatusField(Path.of("/proc/" + threadId), "Cpus_allowed"))
+                .mapToInt(mask -> new BigInteger("0" + mask.replace(",", ""), 16).bitCount())
+                .max()
+                .orElseThrow();
     }
 
     @Test

@@ -60,8 +60,7 @@ class PythonRuntimeTest extends ProgramFixture {
     }
 
     private static String readText(Reply reply) {
-        assertThat(reply.outputs()).as("%s", reply.message()).hasSize(1);
-        return UTF_8.decode(reply.outputs().getFirst().getData().position(Integer.BYTES))
+        return UTF_8.decode(reply.requireOutput().getData().position(Integer.BYTES))
                 .toString();
     }
 

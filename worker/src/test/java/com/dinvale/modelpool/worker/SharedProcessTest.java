@@ -35,6 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Replicas with {@code isolation: shared}, in real processes. */
 class SharedProcessTest {
+    private static final int MINFLT_INDEX = 9;
+    private static final long PAGE_BYTES = 4096;
     private static final Tensor INPUT = Tensor.createBytes("input", new byte[] {'x'});
 
     @TempDir
@@ -81,7 +83,7 @@ class SharedProcessTest {
     private void checkAnswer(String name) {
         byte[] hash = Digests.createSha256().digest((createHeader(name, "wait", 0) + "x").getBytes(US_ASCII));
         ByteBuffer output =
-                worker.sendRequest(name, INPUT).join().outputs().getFirst().getData();
+                worker.sendRequest(name, INPUT).join().requireOutput().getData();
         assertThat(US_ASCII.decode(output.position(Integer.BYTES)).toString())
                 .isEqualTo(HexFormat.of().formatHex(hash));
     }
@@ -124,8 +126,7 @@ class SharedProcessTest {
         worker.loadModel(model);
         worker.runOnLoop(processes -> processes.keepSpare(model.build()));
 
-        assertThat(worker.sendRequest("square", createShape(10)).join().outputs())
-                .hasSize(1);
+        worker.sendRequest("square", createShape(10)).join().requireOutput();
         assertThat(worker.listProcesses()).containsExactly(spare);
         assertThat(worker.hasSpares()).isFalse();
     }
@@ -191,15 +192,14 @@ class SharedProcessTest {
         Reply large = worker.sendRequest("rows", createIntegers("count", new long[0], 12), createShape(1000))
                 .join();
 
-        assertThat(large.outputs()).as("%s", large.message()).hasSize(1);
+        large.requireOutput();
         waitUntil("the report of the peak", () -> worker.getPeakMemoryBytes("rows") > 90_000_000);
         assertThat(excessive).allSatisfy(reply -> {
             Completed completed = reply.join().message().getCompleted();
             assertThat(completed.getStatus()).isEqualTo(Completed.Status.MODEL_FAILED);
             assertThat(completed.getErrorMessage()).isEqualTo("the request needs more than the model's memory of 1MiB");
         });
-        assertThat(worker.sendRequest("small", createShape(100)).join().outputs())
-                .hasSize(1);
+        worker.sendRequest("small", createShape(100)).join().requireOutput();
         assertThat(worker.listProcesses()).containsExactly(process);
     }
 
@@ -214,8 +214,7 @@ class SharedProcessTest {
         worker.loadModel(createOnnx(OnnxModels.writeTable(directory.resolve("table"), 40 << 20)));
 
         assertThat(List.of("archive", "table")).noneMatch(worker::isShared);
-        assertThat(worker.sendRequest("archive", createShape(10)).join().outputs())
-                .hasSize(1);
+        worker.sendRequest("archive", createShape(10)).join().requireOutput();
     }
 
     @Test
@@ -240,7 +239,7 @@ class SharedProcessTest {
                         && probeCpuNanos(attemptId) == cpuNanos;
             }
             assertThat(List.of(burning, waiting))
-                    .allMatch(reply -> reply.join().outputs().size() == 1);
+                    .allSatisfy(reply -> reply.join().requireOutput());
             return suspended;
         });
     }
@@ -267,18 +266,37 @@ class SharedProcessTest {
                 createOnnx(OnnxModels.writeSquare(directory.resolve("revoked"))).setMemoryDerived(true);
         worker.loadModel(model);
         ProcessHandle process = worker.listProcesses().getFirst();
-        List<CompletableFuture<Reply>> replies = new ArrayList<>();
-        worker.runOnLoop(_ -> {
-            replies.add(worker.sendRequest("revoked", createShape(3000)));
-            replies.add(worker.sendRequest("revoked", createShape(3001)));
-            worker.revokeLastModel();
-        });
+        List<CompletableFuture<Reply>> replies = List.of(
+                worker.sendRequest("revoked", createShape(6000)), worker.sendRequest("revoked", createShape(6001)));
+        // Each input of a multiplication has 138 MiB. A thread that has touched more is writing the product, for
+        // seconds.
+        waitUntil(
+                "both multiplications to begin",
+                () -> listThreadsAbove(process, 146 << 20).size() == 2);
+        List<Integer> operatorThreadIds = listThreadsAbove(process, 146 << 20);
+
+        worker.revokeLastModel();
 
         assertThat(replies)
                 .extracting(reply -> reply.join().message().getRefused().getCause())
                 .containsOnly(Refused.Cause.NOT_APPROVED);
-        assertThat(worker.sendRequest("other", createShape(10)).join().outputs())
-                .hasSize(1);
+        worker.sendRequest("other", createShape(10)).join().requireOutput();
+        assertThat(worker.countBusySlots()).isZero();
+        // A detached thread exits when its operator ends.
+        assertThat(ProcessTree.listThreads(process.pid())).containsAll(operatorThreadIds);
         assertThat(worker.listProcesses()).containsExactly(process);
+    }
+
+    /** Returns the request threads that have touched more than {@code byteCount} of new memory, in small pages. */
+    private static List<Integer> listThreadsAbove(ProcessHandle process, long byteCount) {
+        return ProcessTree.listThreads(process.pid()).stream()
+                .filter(threadId -> {
+                    String[] fields = ProcessTree.readFile(threadId, "task/" + threadId + "/stat")
+                            .split(" ", -1);
+                    return fields.length > MINFLT_INDEX
+                            && fields[1].startsWith("(slot-")
+                            && Long.parseLong(fields[MINFLT_INDEX]) * PAGE_BYTES > byteCount;
+                })
+                .toList();
     }
 }

@@ -37,10 +37,9 @@ class SpareProcessTest {
     }
 
     private void assertServes(String name) {
-        assertThat(worker.sendRequest(name, Tensor.createBytes("input", new byte[3]))
-                        .join()
-                        .outputs())
-                .hasSize(1);
+        worker.sendRequest(name, Tensor.createBytes("input", new byte[3]))
+                .join()
+                .requireOutput();
     }
 
     @Test

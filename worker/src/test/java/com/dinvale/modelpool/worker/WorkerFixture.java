@@ -63,7 +63,17 @@ import java.util.function.Supplier;
 final class WorkerFixture implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    record Reply(WorkerMessage message, List<Tensor> outputs, List<Parameter> parameters) {}
+    private static final long MAX_REDISPATCH_DELAY_NANOS = 10_000_000;
+
+    record Reply(WorkerMessage message, List<Tensor> outputs, List<Parameter> parameters) {
+        /** Returns the only output. Any other reply fails the test with its message. */
+        Tensor requireOutput() {
+            if (outputs.size() != 1) {
+                throw new AssertionError("expected 1 output, but got " + outputs.size() + " in " + message);
+            }
+            return outputs.getFirst();
+        }
+    }
 
     final List<ReplicaFailure> failures = new CopyOnWriteArrayList<>();
     final List<Reply> childCalls = new CopyOnWriteArrayList<>();
@@ -159,6 +169,19 @@ final class WorkerFixture implements AutoCloseable {
         }
     }
 
+    /** Returns an empty value if the thread has exited. */
+    static String readStatusField(Path procDirectory, String name) {
+        try {
+            return Files.readAllLines(procDirectory.resolve("status")).stream()
+                    .filter(line -> line.startsWith(name + ":"))
+                    .map(line -> line.split("\\s+", -1)[1])
+                    .findFirst()
+                    .orElse("");
+        } catch (IOException e) {
+            return "";
+        }
+    }
+
     /** Ends the call in {@code request} with {@code failure}, or if that is empty with its own inputs as the result. */
     void answerChildCall(Reply request, String failure) {
         ChildCall call = request.message().getChildCall();
@@ -193,9 +216,11 @@ final class WorkerFixture implements AutoCloseable {
             return;
         }
         Refused refused = message.getRefused();
-        if (refused.getCause() == Refused.Cause.BUSY && refused.getRunNanos() > 0) {
-            // As a gateway does for a request that a split has given up.
-            loop.execute(redispatches.get(refused.getAttemptId()));
+        if (message.hasRefused() && refused.getCause() == Refused.Cause.BUSY) {
+            // As a gateway does after a split, or while the queue is full. The queue's limit depends on measured times.
+            loop.schedule(
+                    Math.min(refused.getFreeInNanos(), MAX_REDISPATCH_DELAY_NANOS),
+                    redispatches.get(refused.getAttemptId()));
             return;
         }
         redispatches.remove(message.getCompleted().getAttemptId() + refused.getAttemptId());
@@ -319,6 +344,15 @@ final class WorkerFixture implements AutoCloseable {
         });
     }
 
+    /** Returns the result of {@code reader}, which runs once the messages of {@code sender} have arrived, and before any has ended. */
+    <T> T sendAndRead(Runnable sender, Supplier<T> reader) {
+        return loop.callAndWait(() -> {
+                    sender.run();
+                    return CompletableFuture.supplyAsync(reader, loop);
+                })
+                .join();
+    }
+
     long getReservedBytes() {
         return loop.callAndWait(core::getReservedBytes);
     }
@@ -424,6 +458,12 @@ final class WorkerFixture implements AutoCloseable {
                         .setCancel(Cancel.newBuilder().setAttemptId(attemptId))
                         .build(),
                 null));
+    }
+
+    /** Cancels the last request, and waits until it has lost its slot. No other request may be running. */
+    void cancelLastRequest() {
+        sendCancel(getLastMessageId());
+        waitUntil("the cancelled request to lose its slot", () -> countBusySlots() == 0);
     }
 
     CompletableFuture<Reply> sendProbe(String name) {
