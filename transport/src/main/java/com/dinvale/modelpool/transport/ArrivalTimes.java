@@ -79,7 +79,7 @@ public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
         SocketTimestamps timestamps = SocketTimestamps.getForCurrentThread();
         long oldestAgeNanos = timestamps.peekAgeNanos(channel, 1);
         if (oldestAgeNanos == SocketTimestamps.UNKNOWN) {
-            arrivalNanos -= readLastDataAgeNanos();
+            setArrivalAge(readLastDataAgeNanos());
         }
         if (oldestAgeNanos < RESOLUTION_NANOS) {
             timelyNanos = arrivalNanos;
@@ -92,10 +92,15 @@ public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
             readBytes = Math.max(MIN_READ_BYTES, readBytes / 4);
             ageNanos = timestamps.peekAgeNanos(channel, readBytes);
         }
-        arrivalNanos -= Math.max(0, ageNanos);
+        setArrivalAge(Math.max(0, ageNanos));
         remainingBytes = catchingUp && readBytes < maxBytes ? Math.max(0, allowedBytes - readBytes) : 0;
         // Bytes that arrive meanwhile are left to the next read.
         return Math.max(1, timestamps.getPeekedBytes());
+    }
+
+    /** Reads the clock after the age, so that a wait for a CPU in between makes no request older than it is. */
+    private void setArrivalAge(long ageNanos) {
+        arrivalNanos = System.nanoTime() - ageNanos;
     }
 
     /** For bytes that arrived while no socket of the machine had timestamps. The kernel counts in ticks of up to 10 ms. */
