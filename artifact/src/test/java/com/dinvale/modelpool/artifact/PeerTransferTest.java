@@ -264,7 +264,9 @@ class PeerTransferTest {
                 .filter(File::exists)
                 .flatMap(table -> row.matcher(Assertions.contentOf(table)).results())
                 .mapToLong(match -> Long.parseLong(match.group(1), 16))
-                .sum();
+                // The kernel repeats rows while other sockets are opened.
+                .max()
+                .orElse(0);
     }
 
     @Test

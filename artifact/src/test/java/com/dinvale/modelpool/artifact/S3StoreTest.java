@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.artifact;
 
+import static com.dinvale.modelpool.testing.TestPorts.reservePort;
 import static org.assertj.core.api.Assertions.*;
 
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -60,7 +61,7 @@ class S3StoreTest {
                 "-s3",
                 "-s3.port.iceberg=0",
                 "-s3.config=" + configuration));
-        List<ServerSocket> ports = new ArrayList<>();
+
         for (String option : List.of(
                 "master.port",
                 "master.port.grpc",
@@ -68,15 +69,12 @@ class S3StoreTest {
                 "volume.port.grpc",
                 "filer.port",
                 "filer.port.grpc",
-                "s3.port.grpc",
-                "s3.port")) {
-            ports.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-            command.add("-" + option + "=" + ports.getLast().getLocalPort());
+                "s3.port.grpc")) {
+            command.add("-" + option + "=" + reservePort());
         }
-        endpoint = "http://127.0.0.1:" + ports.getLast().getLocalPort();
-        for (ServerSocket port : ports) {
-            port.close();
-        }
+        int s3Port = reservePort();
+        command.add("-s3.port=" + s3Port);
+        endpoint = "http://127.0.0.1:" + s3Port;
         command.add("-filer.localSocket=" + serverDirectory.resolve("filer.sock"));
         command.add("-s3.localSocket=" + serverDirectory.resolve("s3.sock"));
         server = new ProcessBuilder(command)

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.artifact;
 
+import static com.dinvale.modelpool.testing.TestPorts.reservePort;
+
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.client.ArtifactStores;
@@ -37,7 +39,7 @@ public final class TransferFleet implements AutoCloseable {
     final ArtifactStore client;
     StoreLocation location;
     private final long storeBytesPerSecond;
-    private final int storePort;
+    private final int storePort = reservePort();
     private StoreNode store;
     private Tracker tracker;
 
@@ -45,17 +47,10 @@ public final class TransferFleet implements AutoCloseable {
         this.directory = directory;
         this.storeBytesPerSecond = storeBytesPerSecond;
         SecretFiles.writeSecret(directory.resolve("token"), TOKEN);
-        store = createStore(0);
-        storePort = store.getPort();
+        startStore();
         location = StoreLocation.parseLocation("http://127.0.0.1:" + storePort);
         client = ArtifactStores.open(location, Security.LOOPBACK, TOKEN);
         startLeader();
-    }
-
-    private StoreNode createStore(int port) {
-        return new StoreNode(
-                createNode("store", port, Security.LOOPBACK),
-                StoreSettings.createSingle(directory.resolve("token"), storeBytesPerSecond));
     }
 
     NodeSettings createNode(String id, int port, Security security) {
@@ -70,7 +65,9 @@ public final class TransferFleet implements AutoCloseable {
     }
 
     void startStore() {
-        store = createStore(storePort);
+        store = new StoreNode(
+                createNode("store", storePort, Security.LOOPBACK),
+                StoreSettings.createSingle(directory.resolve("token"), storeBytesPerSecond));
     }
 
     void stopLeader() {
@@ -82,7 +79,7 @@ public final class TransferFleet implements AutoCloseable {
 
     void startLeader() {
         runOnLoop(() -> {
-            tracker = new Tracker(loop, new SplittableRandom());
+            tracker = new Tracker(loop, new SplittableRandom(1));
             workers.stream().filter(worker -> !worker.stopped).forEach(Worker::joinLeader);
         });
     }
@@ -132,7 +129,6 @@ public final class TransferFleet implements AutoCloseable {
         return directory.resolve("store/v1/sha256").resolve(artifact.getDigest().substring(7));
     }
 
-    /** Overwrites 8 bytes at every multiple of {@code stride}. */
     static String readLink(Path link) {
         try {
             return Files.readSymbolicLink(link).toString();
@@ -141,6 +137,7 @@ public final class TransferFleet implements AutoCloseable {
         }
     }
 
+    /** Overwrites 8 bytes at every multiple of {@code stride}. */
     static void corruptFile(Path file, long stride) {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             for (long offset = 0; offset + 8 <= channel.size(); offset += stride) {

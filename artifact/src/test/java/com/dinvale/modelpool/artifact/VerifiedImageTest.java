@@ -19,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -193,8 +192,11 @@ class VerifiedImageTest {
     @ValueSource(ints = {SMALL_BYTES, LARGE_BYTES})
     void loadOfAResidentImageReadsNoFile(int sizeBytes) throws IOException {
         Path file = prefetchImage(sizeBytes);
-        // The image is complete a moment after its last byte.
-        LockSupport.parkNanos(300_000_000);
+        // After the fetch, the transfer loop starts the last step of the image, whose threads then exit.
+        fleet.waitForHolders(artifact, 1);
+        worker.setUnreservedBytes(1 << 30);
+        TransferFleet.waitUntil(() -> Thread.getAllStackTraces().keySet().stream()
+                .noneMatch(thread -> thread.getName().equals("artifact-load")));
 
         Files.move(fleet.writeFile(sizeBytes, 2), file, StandardCopyOption.REPLACE_EXISTING);
 

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller;
 
+import static com.dinvale.modelpool.testing.TestPorts.reservePort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Address;
@@ -7,8 +8,6 @@ import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,8 +19,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -33,9 +30,6 @@ import tools.jackson.databind.json.JsonMapper;
 /** Controllers in this process, without other nodes. The pool is a register, whose value is the quota of one model. */
 final class ControllerGroup implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
-    /** Below the ephemeral range and the launcher's, so that nothing takes the port of a stopped controller. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(2000, 7000));
 
     private final Path directory;
     private final Map<String, Ports> ports = new HashMap<>();
@@ -52,15 +46,7 @@ final class ControllerGroup implements AutoCloseable {
     }
 
     private Ports getPorts(String id) {
-        return ports.computeIfAbsent(id, _ -> new Ports(findFreePort(), findFreePort(), findFreePort()));
-    }
-
-    private static int findFreePort() {
-        try (ServerSocket socket = new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        } catch (IOException e) {
-            return findFreePort();
-        }
+        return ports.computeIfAbsent(id, _ -> new Ports(reservePort(), reservePort(), reservePort()));
     }
 
     Path getDataDirectory(String id) {

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller;
 
+import static com.dinvale.modelpool.testing.TestPorts.reservePort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Address;
@@ -25,9 +26,6 @@ import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
 import com.dinvale.modelpool.transport.link.LinkProtocol;
 import io.netty.buffer.ByteBuf;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -59,8 +57,8 @@ class NodeSessionsTest {
     private final HttpClient http =
             HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
     private ControllerNode controller;
-    private int httpPort;
-    private int linkPort;
+    private final int httpPort = reservePort();
+    private final int linkPort = reservePort();
     private int dialCount;
     private int modelCount = MODEL_COUNT;
     private boolean standbyFirst;
@@ -72,14 +70,7 @@ class NodeSessionsTest {
 
     @BeforeEach
     void startController(@TempDir Path directory) throws Exception {
-        int raftPort;
-        try (ServerSocket first = reservePort();
-                ServerSocket second = reservePort();
-                ServerSocket third = reservePort()) {
-            httpPort = first.getLocalPort();
-            linkPort = second.getLocalPort();
-            raftPort = third.getLocalPort();
-        }
+        int raftPort = reservePort();
         SecretFiles.writeSecret(directory.resolve("token"), "secret");
         controller = new ControllerNode(new ControllerSettings(
                 new NodeSettings("only", directory.resolve("data"), HOST, HOST, httpPort, Security.LOOPBACK),
@@ -98,10 +89,6 @@ class NodeSessionsTest {
                 null));
         sendRequest("POST", "/v1/bootstrap", "");
         applyPool(1);
-    }
-
-    private static ServerSocket reservePort() throws IOException {
-        return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     }
 
     @AfterEach

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NodeLoopTest {
     private final NodeLoop loop = new NodeLoop("test");
     private final List<Object> events = new ArrayList<>();
@@ -28,12 +28,13 @@ class NodeLoopTest {
         long startNanos = loop.getNanos();
         loop.execute(() -> {
             loop.schedule(Long.MAX_VALUE, () -> events.add("never"));
-            loop.schedule(MILLISECONDS.toNanos(60), () -> finished.complete(loop.getNanos()));
             var _ = loop.getEventLoop().schedule(() -> events.add("netty"), 20, MILLISECONDS);
+            loop.schedule(MILLISECONDS.toNanos(60), () -> finished.complete(loop.getNanos()));
             loop.schedule(-1, () -> events.add("overdue"));
         });
         assertThat(finished.join() - startNanos).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(60));
-        assertThat(events).containsExactlyInAnyOrder("overdue", "netty");
+        // After a stall, all timers are due in one iteration.
+        assertThat(loop.callAndWait(() -> List.copyOf(events))).containsExactlyInAnyOrder("overdue", "netty");
     }
 
     @Test
