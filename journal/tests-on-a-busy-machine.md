@@ -19,6 +19,7 @@ The suites of `worker`, `controller`, `artifact`, `transport`, `runtime` and `la
 | A thread with `SCHED_IDLE` gets 10 s of one CPU within a minute (failed in 2 of 2 runs) | The test ends that policy after the starvation |
 | The test's thread reads a state before a request of 0.2 to 2.5 s ends | It sends and reads in one turn of the worker's loop |
 | The program's monitor samples within a `sleep` of 0.3 to 0.6 s | The test waits for its ticks, or for the affinity |
+| No sample of `ProgramMeter` falls between the exit of a spinning child and the reply (failed in 1 of 4 runs) | The child outlives the request |
 | No thread exits while `/proc` is read, and `/proc/net/tcp` lists a socket once | Both are tolerated |
 | A released ephemeral port is still free later | `TestPorts` |
 | An `fsync` takes less than an election timeout, while other suites write | The controllers' tests keep their files in memory (`MemoryTempDirFactory`) |

@@ -277,15 +277,23 @@ class ProgramResourcesTest extends ProgramFixture {
     @Test
     void waitOfAProgramsThreadIsNoCostOfTheModel() throws IOException {
         loadProgram("");
-        // It sets its affinity in a loop, because the model process sets it too.
-        String spinCommand = "python3 -c 'import os, time; end = time.time() + 1\nwhile time.time() < end:"
-                + " os.sched_setaffinity(0, [" + CpuStarvation.CPU + "])'";
+        // It sets its affinity in a loop, because the model process sets it too. It outlives the measured request,
+        // because
+        // a request gets the shares of the last sample, and that lacks the threads that have exited.
+        String spinCommand = "python3 -c 'import os; print(os.getpid(), flush=True); os.close(1)\nwhile True:"
+                + " os.sched_setaffinity(0, [" + CpuStarvation.CPU + "])' &";
+        String spinnerPid = runCommand(spinCommand).strip();
 
         Completed starved;
         try (CpuStarvation _ = new CpuStarvation()) {
-            starved = sendCommand(spinCommand).join().message().getCompleted();
+            starved = sendCommand("sleep 1").join().message().getCompleted();
         }
-        Completed blocked = sendCommand("sleep 1").join().message().getCompleted();
+        runCommand("kill -KILL " + spinnerPid);
+        // Only a program that has run is sampled. After one sleep, the last sample could be that of its start.
+        Completed blocked = sendCommand("sleep 0.33; sleep 0.33; sleep 0.33")
+                .join()
+                .message()
+                .getCompleted();
 
         assertThat(starved.getCpuWaitNanos()).isGreaterThan(starved.getServiceNanos() / 3);
         assertThat(blocked.getServiceNanos() - blocked.getCpuWaitNanos()).isGreaterThan(700_000_000);
