@@ -14,6 +14,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the {@code sh} blocks of a guide as one script, whose output must have each line of its {@code text} blocks in order. */
 class GuidesTest {
+    /** Also ends the background jobs of a script that fails. */
+    private static final String PROLOGUE = """
+            exec 2>&1
+            trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
+            """;
+
     @BeforeAll
     static void assumeTools() {
         String check = "jq --version && python3 -c 'import onnx, onnxruntime, tritonclient.grpc, tritonclient.http'";
@@ -34,8 +40,7 @@ class GuidesTest {
     private static String runGuide(String name, Path directory, String checks) throws IOException {
         String guide = Files.readString(TestCluster.CHECKOUT.resolve("docs").resolve(name));
         List<String> blocks = listBlocks(guide, "sh");
-        String script =
-                "exec 2>&1\n" + String.join("", blocks.subList(0, blocks.size() - 1)) + checks + blocks.getLast();
+        String script = PROLOGUE + String.join("", blocks.subList(0, blocks.size() - 1)) + checks + blocks.getLast();
         try {
             String output = CommandResult.runCommand(List.of(
                             "env",
@@ -71,6 +76,25 @@ class GuidesTest {
         assertThat(runGuide("tutorial.md", directory, checks))
                 .containsSubsequence(
                         "~ flagger: revoke sha256:", "version_labels.2 sha256:", "~ flagger: active_digest");
+    }
+
+    @Test
+    void conceptsPageShowsThePolicyAndTheWorker(@TempDir Path directory) throws IOException {
+        assertThat(runGuide("concepts.md", directory, "")).containsSubsequence("REPLICAS", "worker-0");
+    }
+
+    @Test
+    void monthEndReserveMovesOffTheKilledWorkerAndEachLoadGetsResults(@TempDir Path directory) throws IOException {
+        String checks = """
+                count_pinned='[.workers[] | select(.id != $id).replicas[] | select(.class == "pinned")] | length'
+                until (($(modelpool workers list --json | jq --arg id "$worker" "$count_pinned") >= 4)); do sleep 1; done
+                for log in receipts invoices surge; do
+                  until grep -m 1 ' [1-9][0-9]* results' $log.log; do sleep 1; done
+                done
+                """;
+
+        assertThat(runGuide("month-end.md", directory, checks))
+                .containsSubsequence("quota.rate 60 -> 150", "receipt-triage: ", "invoice-classifier: ", "is stopped");
     }
 
     @Test
