@@ -21,6 +21,7 @@ The suites of `worker`, `controller`, `artifact`, `transport`, `runtime` and `la
 | The program's monitor samples within a `sleep` of 0.3 to 0.6 s | The test waits for its ticks, or for the affinity |
 | No sample of `ProgramMeter` falls between the exit of a spinning child and the reply (failed in 1 of 4 runs) | The child outlives the request |
 | No thread exits while `/proc` is read, and `/proc/net/tcp` lists a socket once | Both are tolerated |
+| Four changes reach 4,000 workers before the planner starts, 4 s into the term (failed in 2 of 4 runs) | The test's workers also read the excerpt in an assignment |
 | A released ephemeral port is still free later | `TestPorts` |
 | An `fsync` takes less than an election timeout, while other suites write | The controllers' tests keep their files in memory (`MemoryTempDirFactory`) |
 

@@ -13,6 +13,7 @@ import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.GatewaySpec;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.Standby;
@@ -324,13 +325,20 @@ class NodeSessionsTest {
             } else if (message.hasPolicyUpdate()) {
                 ignoredCount++;
             } else if (message.hasPolicyExcerpt()) {
-                lastModelCount = message.getPolicyExcerpt().getPolicy().getModelsCount();
-                revision = message.getPolicyExcerpt().getPolicy().getRevision();
+                applyExcerpt(message.getPolicyExcerpt());
+            } else if (message.getAssignment().hasPolicyExcerpt()) {
+                applyExcerpt(message.getAssignment().getPolicyExcerpt());
             } else if (message.hasRedirect()) {
                 refusal = message.getRedirect().getErrorMessage();
             } else if (message.getBodyCase() == ControllerMessage.BodyCase.BODY_NOT_SET) {
                 heartbeatCount++;
             }
+        }
+
+        /** The leader sends no separate excerpt of a revision that an assignment has carried. */
+        private void applyExcerpt(PolicyExcerpt excerpt) {
+            lastModelCount = excerpt.getPolicy().getModelsCount();
+            revision = excerpt.getPolicy().getRevision();
         }
 
         @Override
