@@ -46,22 +46,16 @@ public final class ApplyCommand extends ChangeCommand {
     @Override
     protected void runCommand(AdminClient client) {
         ChangeOptions options = new ChangeOptions((merge ? "merge " : "apply ") + file.getFileName(), prune, reapprove);
+        String body = request.join().body();
         OptionalLong revision = request.join().revision();
-        for (int attempt = 1; ; attempt++) {
-            AdminReply reply = sendChange(
-                    client,
-                    merge ? "/v1/pool?merge" : "/v1/pool",
-                    request.join().body(),
-                    revision,
-                    options);
-            // The progress of a rollout is in no pool file, so its revisions make none stale.
-            revision = reply.status() == 412 && !merge && attempt < MAX_ATTEMPTS
-                    ? GetCommand.findUneditedRevision(client, revision.orElseThrow())
-                    : OptionalLong.empty();
-            if (revision.isEmpty()) {
-                printChange(reply.requireSuccess());
-                return;
-            }
+        AdminReply reply = sendChange(client, merge ? "/v1/pool?merge" : "/v1/pool", body, revision, options);
+        if (reply.status() == 412 && !merge) {
+            // The progress of a rollout is in no pool file, so its revisions make none stale. If-Match stays the file's
+            // revision, so that the leader recognizes a repetition after a 503.
+            AdminReply second = sendChange(client, "/v1/pool?ignore_progress", body, revision, options);
+            // A leader of 0.4.0 refuses the parameter.
+            reply = second.status() == 400 ? reply : second;
         }
+        printChange(reply.requireSuccess());
     }
 }

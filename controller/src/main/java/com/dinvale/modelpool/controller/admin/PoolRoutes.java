@@ -124,7 +124,7 @@ public final class PoolRoutes {
             long revision = writer.getState().policy().getRevision();
             return writer.awaitAcknowledgement(revision).thenApply(_ -> Map.of("revision", revision));
         });
-        routes.addRoute("PUT", "/v1/pool" + CHANGE_QUERY + "&merge", this::putPool);
+        routes.addRoute("PUT", "/v1/pool" + CHANGE_QUERY + "&merge&ignore_progress", this::putPool);
         routes.addRoute("GET", "/v1/pool/models/{name}", request -> getModel(request.getParameter("name")));
         routes.addRoute("PUT", "/v1/pool/models/{name}" + CHANGE_QUERY, this::putModel);
         routes.addRoute("DELETE", "/v1/pool/models/{name}?dry_run&summary", this::deleteModel);
@@ -254,7 +254,7 @@ public final class PoolRoutes {
                     request.hasFlag("merge")
                             ? new ChangeScope.Merge(
                                     models.stream().map(ModelPolicy::getName).toList())
-                            : new ChangeScope.WholePool());
+                            : new ChangeScope.WholePool(request.hasFlag("ignore_progress")));
         });
     }
 

@@ -356,14 +356,34 @@ class ModelRoutesTest implements StateWriter {
         assertThat(state.policy().findModel("c")).isNull();
     }
 
-    @Test
-    void rolloutProgressIsNoEditButIfMatchIsExact() {
+    private void commitRolloutProgress() {
         ModelPolicy model = state.policy().findModel("a");
         state = state.applyCommand(RolloutCommands.createProgressCommand(
                         List.of(new RolloutProposal(model, RolloutRecords.getRecord(model))),
                         state.policy(),
                         state.policy())
                 .build());
+    }
+
+    @Test
+    void unconfirmedChangeThatIgnoresProgressCanBeRepeatedOnce() {
+        String uri = "/v1/pool?ignore_progress";
+        String pool = formatPool(formatModel("a", 'a', 5), formatModel("b", 'b', 1));
+        commitRolloutProgress();
+        confirmed = false;
+        assertThatThrownBy(() -> sendRequest("PUT", uri, "2", pool)).hasMessageContaining("not confirmed");
+        confirmed = true;
+        commitRolloutProgress();
+
+        assertStale("PUT", uri, "2", formatPool(formatModel("a", 'a', 6), formatModel("b", 'b', 1)));
+        assertThat(sendRequest("PUT", uri, "2", pool).path("revision").asLong()).isEqualTo(4);
+        assertThat(state.policy().getRevision()).isEqualTo(5);
+        assertStale("PUT", uri, "2", pool);
+    }
+
+    @Test
+    void rolloutProgressIsNoEditButIfMatchIsExact() {
+        commitRolloutProgress();
 
         assertThat(sendRequest("GET", "/v1/pool/revision?unedited_since=2", "", "")
                         .path("revision")

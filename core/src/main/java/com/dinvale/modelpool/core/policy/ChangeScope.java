@@ -26,11 +26,17 @@ public sealed interface ChangeScope {
                 + current.getRevision() + "; get the pool again and repeat the edit");
     }
 
-    /** Every model. */
-    record WholePool() implements ChangeScope {
+    /** Every model. With {@code ignoresProgress}, revisions that only record the progress of rollouts are no conflict. */
+    record WholePool(boolean ignoresProgress) implements ChangeScope {
+        public WholePool() {
+            this(false);
+        }
+
         @Override
         public void checkRevision(PolicySnapshot current, List<Revocation> revocations, long expectedRevision) {
-            if (expectedRevision != current.getRevision()) {
+            if (ignoresProgress) {
+                checkUnedited(current, expectedRevision);
+            } else if (expectedRevision != current.getRevision()) {
                 throw createStaleFailure(current, expectedRevision);
             }
         }
