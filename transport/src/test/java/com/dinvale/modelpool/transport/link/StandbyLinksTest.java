@@ -15,9 +15,11 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,8 @@ class StandbyLinksTest implements LeaderLink.Listener {
     private final BlockingQueue<String> leaderAddresses = new LinkedBlockingQueue<>();
     private volatile Controller leader = controllers.getFirst();
     private volatile boolean acceptsStandbyLinks = true;
+    private volatile boolean ignoresHellos;
+    private final Semaphore ignoredHellos = new Semaphore(0);
 
     @AfterEach
     void stopLoop() {
@@ -59,6 +63,27 @@ class StandbyLinksTest implements LeaderLink.Listener {
         assertThat(leaderAddresses.take()).isEqualTo(third.getAddress());
         assertThat(loop.callAndWait(() -> List.of(second.links.size(), third.links.size())))
                 .isEqualTo(linkCounts);
+    }
+
+    @Test
+    void followerWhoseLinkASearchHoldsIsNotDialedAgain() throws InterruptedException {
+        connectNode("127.0.0.1");
+        List<Controller> followers = controllers.subList(1, 3);
+        for (Controller follower : followers) {
+            follower.heartbeats.acquire();
+        }
+        Supplier<List<Integer>> countLinks =
+                () -> followers.stream().map(follower -> follower.links.size()).toList();
+        List<Integer> linkCounts = loop.callAndWait(countLinks);
+
+        ignoresHellos = true;
+        loop.execute(leader::stopController);
+        ignoredHellos.acquire();
+        // Timers run in order, so the periodic maintenance precedes this one.
+        CompletableFuture<List<Integer>> laterCounts = new CompletableFuture<>();
+        loop.schedule(3 * PERIOD_NANOS / 2, () -> laterCounts.complete(countLinks.get()));
+
+        assertThat(laterCounts.join()).isEqualTo(linkCounts);
     }
 
     @Test
@@ -146,6 +171,8 @@ class StandbyLinksTest implements LeaderLink.Listener {
             ControllerMessage.Builder reply = ControllerMessage.newBuilder();
             if (message.hasStandby()) {
                 heartbeats.release();
+            } else if (message.hasHello() && ignoresHellos) {
+                ignoredHellos.release();
             } else if (message.hasHello() && equals(leader)) {
                 reply.getWelcomeBuilder()
                         .setLeaderAddress(acceptsStandbyLinks ? address : "")
