@@ -190,7 +190,8 @@ public final class ControllerNode implements RunningNode {
                 next.getTerm(),
                 next.getPolicy().getRevision());
         metrics.recordTermStart();
-        PlacementService placement = new PlacementService(next, next, placementMetrics, linkThread::getLagNanos);
+        PlacementService placement = new PlacementService(
+                next, next, placementMetrics, linkThread::getLagNanos, linkThread::getQueueDelayNanos);
         HistoryService history = new HistoryService(next, placement, loop);
         UsageService usage = new UsageService(next, usageStore, loop);
         ArtifactStore store = settings.store();

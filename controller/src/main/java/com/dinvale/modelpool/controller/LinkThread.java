@@ -29,6 +29,9 @@ final class LinkThread implements AutoCloseable {
     /** When the main loop last ran an event. */
     private volatile long progressNanos = ioLoop.getNanos();
 
+    /** For how long the running event has been queued. Confined to the main loop. */
+    private long queueDelayNanos;
+
     /** The links of sessions. Confined to the I/O loop. */
     private final Set<NodeLink> sessionLinks = new LinkedHashSet<>();
 
@@ -70,6 +73,11 @@ final class LinkThread implements AutoCloseable {
         return Math.max(0, ioLoop.getNanos() - polledNanos - 2 * Planner.ROUND_NANOS);
     }
 
+    /** Returns for how long the event that the main loop is running has waited for it. */
+    long getQueueDelayNanos() {
+        return queueDelayNanos;
+    }
+
     /** Runs {@code event} on the main loop after the earlier ones. While the queue is full, this blocks, so that TCP slows the nodes. */
     void postEvent(Runnable event) {
         postTask(EVENT_BYTES, true, event);
@@ -84,10 +92,12 @@ final class LinkThread implements AutoCloseable {
     }
 
     private void postTask(int byteCount, boolean wakeUp, Runnable event) {
+        long postedNanos = ioLoop.getNanos();
         freeQueueBytes.acquireUninterruptibly(byteCount);
         Runnable task = () -> {
             freeQueueBytes.release(byteCount);
             progressNanos = mainLoop.getNanos();
+            queueDelayNanos = progressNanos - postedNanos;
             event.run();
         };
         try {

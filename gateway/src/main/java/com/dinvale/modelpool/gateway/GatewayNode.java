@@ -96,7 +96,7 @@ public final class GatewayNode implements RunningNode {
                         () -> backend.isReady() && !coordination.isEjected(),
                         new DirectoryEndpoint(
                                 loop,
-                                coordination::createDirectory,
+                                coordination::encodeDirectory,
                                 metrics.extendEndpoints(new NodeEndpoints(
                                         node.security(),
                                         backend::isReady,

@@ -48,6 +48,7 @@ public final class PlacementService implements LeaderService {
     private final StateWriter writer;
     private final PlacementMetrics metrics;
     private final LongSupplier receiveLagNanos;
+    private final LongSupplier queueDelayNanos;
     private final LeaderCore core;
     private final Planner planner;
     private final Scheduler.Timer summaryTimer;
@@ -55,9 +56,14 @@ public final class PlacementService implements LeaderService {
     private final Map<String, NodeSession> sessionsById = new HashMap<>();
     private final Map<String, Integer> schemaVersionsByGateway = new ConcurrentHashMap<>();
 
-    /** {@code receiveLagNanos} is as {@link LeaderHost#getReceiveLagNanos}. */
+    /** {@code receiveLagNanos} is as {@link LeaderHost#getReceiveLagNanos}, and {@code queueDelayNanos} as {@link LeaderHost#getQueueDelayNanos}. */
     public PlacementService(
-            LeaderContext context, StateWriter writer, PlacementMetrics metrics, LongSupplier receiveLagNanos) {
+            LeaderContext context,
+            StateWriter writer,
+            PlacementMetrics metrics,
+            LongSupplier receiveLagNanos,
+            LongSupplier queueDelayNanos) {
+        this.queueDelayNanos = queueDelayNanos;
         this.receiveLagNanos = receiveLagNanos;
         this.context = context;
         this.writer = writer;
@@ -179,6 +185,11 @@ public final class PlacementService implements LeaderService {
         @Override
         public void sendAssignment(String workerId, Assignment assignment) {
             useSession(workerId, session -> session.sendAssignment(assignment));
+        }
+
+        @Override
+        public long getQueueDelayNanos() {
+            return queueDelayNanos.getAsLong();
         }
 
         @Override

@@ -134,6 +134,8 @@ public final class GatewayCore<P> {
         coordinator.onLeaderMessage(message);
         if (message.hasProbedWorkers()) {
             linkProber.setWorkers(message.getProbedWorkers());
+        } else if (message.hasDemandBackoff()) {
+            router.backOffDemandReports();
         } else if (message.hasBlockedModels()) {
             router.applyBlockedModels(message.getBlockedModels());
         } else if (message.hasModelRoutings()) {

@@ -12,9 +12,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Tells the leader about the models that had traffic: periodically, and at once for one that has no replica. */
+/**
+ * Tells the leader about the models that had traffic: periodically, and at once for one that has no replica. A model whose
+ * requests wait for a load is in every report, so a leader that falls behind would get ever more to read. The period therefore
+ * doubles when the leader asks for that, and otherwise shrinks by one tick with each report.
+ */
 final class DemandReporter {
     private static final int MAX_EJECTIONS_PER_REPORT = 256;
+
+    /** The leader takes a gateway for silent after 12 ticks. */
+    private static final int MAX_PERIOD_TICKS = 10;
 
     private final Scheduler scheduler;
     private final Consumer<DemandReport> leader;
@@ -24,13 +31,16 @@ final class DemandReporter {
     private final Set<String> coldNames = new LinkedHashSet<>();
     private List<ModelStatistics> activeModels = new ArrayList<>();
     private long reportedNanos;
+    private int periodTicks = 1;
+    private int elapsedTicks;
+    private boolean backoffRequested;
 
     DemandReporter(Scheduler scheduler, Consumer<DemandReport> leader) {
         this.scheduler = scheduler;
         this.leader = leader;
         reportedNanos = scheduler.getNanos();
         earlyTimer = new CoalescingTimer(scheduler, this::sendColdModels);
-        timer = scheduler.scheduleRepeating(THRESHOLDS.reportIntervalNanos(), this::sendReport);
+        timer = scheduler.scheduleRepeating(THRESHOLDS.reportIntervalNanos(), this::onTick);
     }
 
     /** Includes {@code statistics} in the next report. */
@@ -60,6 +70,21 @@ final class DemandReporter {
 
     void close() {
         timer.cancel();
+    }
+
+    void requestBackoff() {
+        backoffRequested = true;
+    }
+
+    private void onTick() {
+        if (++elapsedTicks < periodTicks) {
+            return;
+        }
+        // The leader expects the next report within twice the interval of this one.
+        periodTicks = Math.clamp(backoffRequested ? 2L * periodTicks : periodTicks - 1, 1, MAX_PERIOD_TICKS);
+        elapsedTicks = 0;
+        backoffRequested = false;
+        sendReport();
     }
 
     private void sendReport() {

@@ -40,6 +40,7 @@ public final class Router<P> {
 
     private final RoutingContext context;
     private final ModelRoute.Shared<P> shared;
+    private final DemandReporter demand;
     private final RouteTable<P> routes;
     private final Set<WorkerConnection<P>> workers = new LinkedHashSet<>();
     private final List<ModelRoute<P>> blockedRoutes = new ArrayList<>();
@@ -47,7 +48,7 @@ public final class Router<P> {
 
     public Router(Scheduler scheduler, RandomGenerator random, RouterHost<P> host, RoutingOptions options) {
         context = new RoutingContext(scheduler, random, options.gatewayId());
-        DemandReporter demand = new DemandReporter(scheduler, host::reportDemand);
+        demand = new DemandReporter(scheduler, host::reportDemand);
         shared = new ModelRoute.Shared<>(
                 context,
                 host,
@@ -184,6 +185,11 @@ public final class Router<P> {
                 route.blockLoads(model.getCause());
             }
         }
+    }
+
+    /** The leader cannot keep up with the demand reports. */
+    public void backOffDemandReports() {
+        demand.requestBackoff();
     }
 
     public TenantShares getTenantShares() {

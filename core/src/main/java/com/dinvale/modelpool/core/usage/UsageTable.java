@@ -47,6 +47,8 @@ public final class UsageTable {
         void acceptRow(Part part, String tenant, String model, String key, Counts counts);
     }
 
+    private record Row(String tenant, String model, String key, Counts counts) {}
+
     private static final Part[] PARTS = Part.values();
     private static final int NAME_COUNT = 3;
     private static final int COUNTER_COUNT = 4;
@@ -130,6 +132,11 @@ public final class UsageTable {
         names = Arrays.copyOf(names, NAME_COUNT * capacity);
         counters = Arrays.copyOf(counters, COUNTER_COUNT * capacity);
         index = new int[2 * capacity];
+        indexRows();
+    }
+
+    /** Fills the empty index from the stored hashes, without reading a name. */
+    private void indexRows() {
         for (int row = 0; row < size; row++) {
             int position = hashes[row] & (index.length - 1);
             while (index[position] != 0) {
@@ -151,34 +158,50 @@ public final class UsageTable {
                 count += rowCountsByWidth[maxWidth]) {
             maxWidth++;
         }
-        int foldedWidth = maxWidth;
-        UsageTable next = new UsageTable(maxWholeRows);
-        forEachRow((part, tenant, model, key, counts) -> next.addFolded(
-                part,
-                tenant,
-                model,
-                key,
-                counts,
-                part == PARTS[foldedPart] && getWidth(counts.requestCount) <= foldedWidth));
-        size = next.size;
-        System.arraycopy(next.sizesByPart, 0, sizesByPart, 0, PARTS.length);
-        parts = next.parts;
-        hashes = next.hashes;
-        names = next.names;
-        counters = next.counters;
-        index = next.index;
+        List<Row> foldedRows = new ArrayList<>();
+        int keptCount = 0;
+        for (int row = 0; row < size; row++) {
+            if (parts[row] == foldedPart && getWidth(counters[COUNTER_COUNT * row]) <= maxWidth) {
+                foldedRows.add(new Row(
+                        names[NAME_COUNT * row],
+                        names[NAME_COUNT * row + 1],
+                        names[NAME_COUNT * row + 2],
+                        getCounts(row)));
+            } else {
+                moveRow(row, keptCount++);
+            }
+        }
+        Arrays.fill(names, NAME_COUNT * keptCount, NAME_COUNT * size, null);
+        Arrays.fill(counters, COUNTER_COUNT * keptCount, COUNTER_COUNT * size, 0);
+        size = keptCount;
+        sizesByPart[foldedPart] -= foldedRows.size();
+        Arrays.fill(index, 0);
+        indexRows();
+        foldedRows.forEach(row -> addFoldedRow(PARTS[foldedPart], row));
+    }
+
+    private void moveRow(int source, int target) {
+        if (source != target) {
+            parts[target] = parts[source];
+            hashes[target] = hashes[source];
+            System.arraycopy(names, NAME_COUNT * source, names, NAME_COUNT * target, NAME_COUNT);
+            System.arraycopy(counters, COUNTER_COUNT * source, counters, COUNTER_COUNT * target, COUNTER_COUNT);
+        }
     }
 
     @SuppressWarnings("EnumOrdinal")
-    private void addFolded(Part part, String tenant, String model, String key, Counts counts, boolean folded) {
-        if (!folded) {
-            addCounts(part.ordinal(), tenant, model, key, counts);
-        } else if (part == Part.WHOLE) {
-            addCounts(Part.TENANT.ordinal(), tenant, OTHER_MODELS, key, counts);
-            addCounts(Part.MODEL.ordinal(), OTHER_TENANTS, model, OTHER_KEYS, counts);
+    private void addFoldedRow(Part part, Row row) {
+        if (part == Part.WHOLE) {
+            addCounts(Part.TENANT.ordinal(), row.tenant, OTHER_MODELS, row.key, row.counts);
+            addCounts(Part.MODEL.ordinal(), OTHER_TENANTS, row.model, OTHER_KEYS, row.counts);
         } else {
-            addCounts(part.ordinal(), OTHER_TENANTS, OTHER_MODELS, OTHER_KEYS, counts);
+            addCounts(part.ordinal(), OTHER_TENANTS, OTHER_MODELS, OTHER_KEYS, row.counts);
         }
+    }
+
+    private Counts getCounts(int row) {
+        int offset = COUNTER_COUNT * row;
+        return new Counts(counters[offset], counters[offset + 1], counters[offset + 2], counters[offset + 3]);
     }
 
     private static int getWidth(long count) {
@@ -187,13 +210,12 @@ public final class UsageTable {
 
     public void forEachRow(RowConsumer consumer) {
         for (int row = 0; row < size; row++) {
-            int offset = COUNTER_COUNT * row;
             consumer.acceptRow(
                     PARTS[parts[row]],
                     names[NAME_COUNT * row],
                     names[NAME_COUNT * row + 1],
                     names[NAME_COUNT * row + 2],
-                    new Counts(counters[offset], counters[offset + 1], counters[offset + 2], counters[offset + 3]));
+                    getCounts(row));
         }
     }
 

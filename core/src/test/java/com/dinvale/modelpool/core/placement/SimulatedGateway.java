@@ -75,7 +75,9 @@ final class SimulatedGateway implements RouterHost<String> {
     }
 
     void receiveMessage(ControllerMessage message) {
-        if (!leaderUnreachable && message.hasBlockedModels()) {
+        if (!leaderUnreachable && message.hasDemandBackoff()) {
+            router.backOffDemandReports();
+        } else if (!leaderUnreachable && message.hasBlockedModels()) {
             router.applyBlockedModels(message.getBlockedModels());
         } else if (!leaderUnreachable) {
             router.applyRoutings(message.getModelRoutings());

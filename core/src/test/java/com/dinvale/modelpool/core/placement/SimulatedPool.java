@@ -131,6 +131,7 @@ final class SimulatedPool {
 
     Consumer<ControllerMessage> gatewayMessageListener = _ -> {};
     LongSupplier receiveLagNanos = () -> 0;
+    long queueDelayNanos;
 
     /** Runs each planning round. */
     Consumer<Runnable> roundRunner = Runnable::run;
@@ -285,6 +286,11 @@ final class SimulatedPool {
         @Override
         public long getReceiveLagNanos() {
             return receiveLagNanos.getAsLong();
+        }
+
+        @Override
+        public long getQueueDelayNanos() {
+            return queueDelayNanos;
         }
 
         @Override

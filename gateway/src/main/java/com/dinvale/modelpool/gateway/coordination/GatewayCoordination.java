@@ -36,6 +36,7 @@ import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.link.LeaderLink;
 import com.dinvale.modelpool.transport.link.Link;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.micrometer.core.instrument.*;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -75,7 +76,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     private final LeaderLink leaderLink;
     private final UsageMeter usage = new UsageMeter();
     private final UsageReporter usageReporter;
-    private final Map<String, Integer> grpcPorts = new HashMap<>();
+    private final GatewayAddresses addresses = new GatewayAddresses();
     private final Map<String, Long> preferredIncarnations = new HashMap<>();
     private Runnable peerReturnListener = () -> {};
 
@@ -86,7 +87,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
             int grpcPort,
             List<Address> controllers,
             RoutingOptions options) {
-        grpcPorts.put(settings.id(), grpcPort);
+        addresses.recordPort(settings.id(), grpcPort);
         mesh = new GatewayMesh(
                 transport,
                 settings.getListenAddress(linkPort),
@@ -142,25 +143,19 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         return slowDetector.isEjected();
     }
 
-    /** Returns the registered gateways, as callers reach them. */
-    public GatewayDirectory createDirectory() {
+    /** Returns a serialized {@link GatewayDirectory}: this gateway's state, and the registered gateways as callers reach them. */
+    public ByteString encodeDirectory() {
         Policy policy = getPolicy().getSettings();
-        GatewayDirectory.Builder directory = GatewayDirectory.newBuilder()
+        // Protobuf parses concatenated messages as their union.
+        return GatewayDirectory.newBuilder()
                 .setClusterId(policy.getClusterId())
                 .setGatewayId(hello.getNodeId())
                 .setReady(backend.isReady())
                 .setZone(zone)
-                .setDegraded(core.isDegraded());
-        for (GatewayMember member : policy.getGatewaysList()) {
-            int port = grpcPorts.getOrDefault(member.getId(), 0);
-            String address = member.getLinkAddress();
-            directory.putGrpcAddresses(
-                    member.getId(),
-                    port == 0 || !Address.isValid(address)
-                            ? ""
-                            : new Address(Address.parseAddress(address).host(), port).toString());
-        }
-        return directory.build();
+                .setDegraded(core.isDegraded())
+                .build()
+                .toByteString()
+                .concat(addresses.encodeAddresses(policy.getGatewaysList()));
     }
 
     public UsageMeter getUsageMeter() {
@@ -256,7 +251,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
 
     private void onPeerMessage(PeerMessage message) {
         core.onPeerMessage(message);
-        grpcPorts.put(message.getGatewayId(), message.getGrpcPort());
+        addresses.recordPort(message.getGatewayId(), message.getGrpcPort());
         if (!message.getHealth().getPreferred()) {
             preferredIncarnations.remove(message.getGatewayId());
         } else if (!Objects.equals(
@@ -291,7 +286,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
             mesh.sendMessage(
                     gatewayId,
                     message.toBuilder()
-                            .setGrpcPort(grpcPorts.getOrDefault(hello.getNodeId(), 0))
+                            .setGrpcPort(addresses.getPort(hello.getNodeId()))
                             .build());
         }
 

@@ -5,13 +5,11 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIV
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
 import com.dinvale.modelpool.api.proto.ModelDemand;
+import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
-import java.util.stream.Stream;
 
 /** One model's offered rate, from the reports of all gateways. It follows a surge at once, and ignores Poisson noise. */
 public final class DemandEstimator {
@@ -34,22 +32,22 @@ public final class DemandEstimator {
         }
     }
 
+    private static final List<Rate> ALL_RATES = List.of(Rate.values());
+
     /** The requests per second of a model that is not idle, at least. */
     static final double MIN_RATE = (double) SECOND / DEMAND.idleNanos();
 
-    /** In the order of their last reports, so that finding the expired ones takes no scan. */
-    private final SequencedMap<String, GatewayWindow> windowsByGateway = new LinkedHashMap<>();
+    /** The gateways at which the model is not idle, and some at which it has become idle. */
+    private final Map<String, GatewayDemand> demandsByGateway = new HashMap<>();
+
+    /** Those with a sustained rate. Most models have none, so finding the expired ones takes no scan of all gateways. */
+    private final List<GatewayDemand> sustainedDemands = new ArrayList<>();
 
     private final Map<Rate, DecayingRate> rates = new EnumMap<>(Rate.class);
     /** As {@link Rate#OFFERED}, but raised at once by a surge. */
     private final DecayingRate estimate = new DecayingRate(DEMAND.meanSeconds());
 
     private final DecayingRate popularity = new DecayingRate(DEMAND.popularitySeconds());
-    /** In the order of their last requests. */
-    private final SequencedMap<String, Requester> requestersByGateway = new LinkedHashMap<>();
-
-    /** The sum of the sustained rates of {@link #windowsByGateway}. */
-    private double recentRate;
 
     private final ReuseHistory reuse;
 
@@ -64,12 +62,12 @@ public final class DemandEstimator {
 
     DemandEstimator(long termStartNanos) {
         reuse = new ReuseHistory(termStartNanos);
-        Stream.of(Rate.values()).forEach(rate -> rates.put(rate, new DecayingRate(DEMAND.meanSeconds())));
     }
 
     /** Returns events per second, over the last few seconds. */
     public double getRate(Rate rate, long nowNanos) {
-        return Objects.requireNonNull(rates.get(rate)).getRate(nowNanos);
+        DecayingRate value = rates.get(rate);
+        return value == null ? 0 : value.getRate(nowNanos);
     }
 
     /** Returns the requests of about the last minute. */
@@ -106,27 +104,29 @@ public final class DemandEstimator {
 
     /** Returns whether the model is not idle at that gateway. */
     public boolean isRequestedAt(String gatewayId, long nowNanos) {
-        Requester requester = requestersByGateway.get(gatewayId);
-        return requester != null && nowNanos - requester.requestNanos < DEMAND.idleNanos();
+        GatewayDemand gateway = demandsByGateway.get(gatewayId);
+        return gateway != null && gateway.isRequested(nowNanos);
     }
 
     void recordDemand(String gatewayId, ModelDemand demand, long intervalNanos, long nowNanos) {
-        GatewayWindow window = windowsByGateway.get(gatewayId);
-        recentRate -= window == null ? 0 : window.sustainedRate;
-        if (window == null || window.hasExpired(nowNanos)) {
-            window = new GatewayWindow();
+        GatewayDemand gateway = openGateway(gatewayId, nowNanos);
+        gateway.addReport(demand.getOfferedCount(), intervalNanos, nowNanos);
+        if (gateway.sustainedRate > 0 && !gateway.listed) {
+            gateway.listed = true;
+            sustainedDemands.add(gateway);
         }
-        windowsByGateway.putLast(gatewayId, window);
-        window.addReport(demand.getOfferedCount(), intervalNanos, nowNanos);
-        recentRate += window.sustainedRate;
-        Requester requester = Objects.requireNonNullElseGet(requestersByGateway.get(gatewayId), Requester::new);
-        estimate.addCount(demand.getOfferedCount() * takeWeight(requester.coverage, intervalNanos, nowNanos), nowNanos);
+        estimate.addCount(demand.getOfferedCount() * takeWeight(gateway.coverage, intervalNanos, nowNanos), nowNanos);
         popularity.addCount(demand.getOfferedCount(), nowNanos);
-        rates.forEach((rate, value) -> value.addCount(rate.getCount(demand), nowNanos));
+        for (Rate rate : ALL_RATES) {
+            int count = rate.getCount(demand);
+            if (count > 0) {
+                rates.computeIfAbsent(rate, _ -> new DecayingRate(DEMAND.meanSeconds()))
+                        .addCount(count, nowNanos);
+            }
+        }
         if (demand.getOfferedCount() > 0 || demand.getWaitingCount() > 0) {
             displaced = false;
-            requester.requestNanos = nowNanos;
-            requestersByGateway.putLast(gatewayId, requester);
+            gateway.requestedUntilNanos = nowNanos + DEMAND.idleNanos();
             reuse.recordRequest(nowNanos);
         }
         if (demand.getUnserved()) {
@@ -138,19 +138,32 @@ public final class DemandEstimator {
         }
     }
 
-    private void removeExpiredGateways(long nowNanos) {
-        for (Iterator<GatewayWindow> windows = windowsByGateway.values().iterator(); windows.hasNext(); ) {
-            GatewayWindow oldest = windows.next();
-            if (!oldest.hasExpired(nowNanos)) {
-                break;
+    private GatewayDemand openGateway(String gatewayId, long nowNanos) {
+        GatewayDemand gateway = demandsByGateway.get(gatewayId);
+        if (gateway == null) {
+            // A scan at each power of two bounds the state where every restart brings a new gateway id.
+            if (Integer.bitCount(demandsByGateway.size()) == 1) {
+                demandsByGateway.values().removeIf(other -> !other.isRequested(nowNanos) && other.hasExpired(nowNanos));
             }
-            windows.remove();
-            recentRate = windowsByGateway.isEmpty() ? 0 : recentRate - oldest.sustainedRate;
+            gateway = new GatewayDemand(nowNanos);
+            demandsByGateway.put(gatewayId, gateway);
         }
-        Iterator<Requester> requesters = requestersByGateway.values().iterator();
-        while (requesters.hasNext() && nowNanos - requesters.next().requestNanos >= DEMAND.idleNanos()) {
-            requesters.remove();
+        return gateway;
+    }
+
+    /** Returns the sum of the gateways' sustained rates, and forgets those that have expired. */
+    private double sumSustainedRates(long nowNanos) {
+        double sum = 0;
+        for (int index = sustainedDemands.size() - 1; index >= 0; index--) {
+            GatewayDemand gateway = sustainedDemands.get(index);
+            gateway.listed = gateway.sustainedRate > 0 && !gateway.hasExpired(nowNanos);
+            if (gateway.listed) {
+                sum += gateway.sustainedRate;
+            } else {
+                sustainedDemands.remove(index);
+            }
         }
+        return sum;
     }
 
     /** Returns the share of a report that counts toward the mean. A backlog of reports describes the past, and no surge. */
@@ -165,7 +178,7 @@ public final class DemandEstimator {
 
     /** Returns the mean of the last seconds, or the rate of the last two windows if that is significantly higher. */
     double estimateRate(long nowNanos) {
-        removeExpiredGateways(nowNanos);
+        double recentRate = sumSustainedRates(nowNanos);
         if (isIdle(nowNanos)) {
             return 0;
         }
@@ -179,36 +192,51 @@ public final class DemandEstimator {
         return Math.max(mean, MIN_RATE);
     }
 
-    /** A gateway at which the model is not idle. */
-    private static final class Requester {
-        /** The seconds per second that its reports have covered; above 1 only if they arrive late and together. */
-        private final DecayingRate coverage = new DecayingRate(DEMAND.meanSeconds());
-
-        private long requestNanos;
-    }
-
     /**
      * One gateway's reports, joined into windows, because it reports early while requests wait for a load. A surge must
      * last for two windows, so neither one burst nor the backlog of a paused gateway counts.
      */
-    private static final class GatewayWindow {
+    private static final class GatewayDemand {
+        /** The seconds per second that its reports have covered; above 1 only if they arrive late and together. */
+        private final DecayingRate coverage = new DecayingRate(DEMAND.meanSeconds());
+
+        private long requestedUntilNanos;
         private long lastReportNanos;
+        private long expiryNanos = -1;
         private double sustainedRate;
         private double lastRate;
         private long count;
         private long spanNanos;
-        private boolean started;
+
+        /** Whether it is in {@link #sustainedDemands}. */
+        private boolean listed;
+
+        GatewayDemand(long nowNanos) {
+            requestedUntilNanos = nowNanos;
+            lastReportNanos = nowNanos;
+        }
+
+        boolean isRequested(long nowNanos) {
+            return requestedUntilNanos - nowNanos > 0;
+        }
 
         boolean hasExpired(long nowNanos) {
-            return nowNanos - lastReportNanos > DEMAND.windowExpiryNanos();
+            return nowNanos - lastReportNanos > expiryNanos;
         }
 
         void addReport(int offeredCount, long intervalNanos, long nowNanos) {
-            // Reports that did not list the model are part of the window too.
-            spanNanos += started ? Math.max(intervalNanos, nowNanos - lastReportNanos) : intervalNanos;
+            if (hasExpired(nowNanos)) {
+                sustainedRate = 0;
+                lastRate = 0;
+                count = 0;
+                spanNanos = intervalNanos;
+            } else {
+                // Reports that did not list the model are part of the window too.
+                spanNanos += Math.max(intervalNanos, nowNanos - lastReportNanos);
+            }
             count += offeredCount;
-            started = true;
             lastReportNanos = nowNanos;
+            expiryNanos = DEMAND.computeExpiryNanos(intervalNanos);
             if (spanNanos >= DEMAND.minWindowNanos()) {
                 double rate = (double) count * SECOND / spanNanos;
                 sustainedRate = Math.min(rate, lastRate);

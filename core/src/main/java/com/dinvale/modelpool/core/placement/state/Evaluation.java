@@ -46,8 +46,8 @@ final class Evaluation {
     private boolean rejectionsExplained;
     /** When a verdict was first due. The attempts that began earlier must end before it is given. */
     private @Nullable Long dueNanos;
-    /** When a gateway last reported such an attempt as running. */
-    private @Nullable Long runningNanos;
+    /** Until when a gateway's report of such an attempt as running holds. */
+    private @Nullable Long runningUntilNanos;
 
     Evaluation(ReplicaVersion version) {
         name = formatVersion(version);
@@ -79,7 +79,7 @@ final class Evaluation {
         }
     }
 
-    void recordOutcomes(DigestOutcomes outcomes, long nowNanos) {
+    void recordOutcomes(DigestOutcomes outcomes, long intervalNanos, long nowNanos) {
         attemptCount += outcomes.getAttemptCount();
         starvedCount += outcomes.getStarvedCount();
         sharedFailureCount += outcomes.getSharedFailureCount();
@@ -93,7 +93,9 @@ final class Evaluation {
             recordContention();
         }
         if (outcomes.getOldestAttemptNanos() > (dueNanos == null ? 0 : nowNanos - dueNanos)) {
-            runningNanos = nowNanos;
+            long untilNanos = nowNanos + DEMAND.computeExpiryNanos(intervalNanos);
+            runningUntilNanos =
+                    runningUntilNanos == null || untilNanos - runningUntilNanos > 0 ? untilNanos : runningUntilNanos;
         }
     }
 
@@ -180,7 +182,7 @@ final class Evaluation {
      */
     Verdict decideVerdict(double baseline, boolean expired, boolean resultRequired, long nowNanos) {
         dueNanos = Objects.requireNonNullElse(dueNanos, nowNanos);
-        if (runningNanos != null && nowNanos - runningNanos < DEMAND.windowExpiryNanos()) {
+        if (runningUntilNanos != null && nowNanos - runningUntilNanos < 0) {
             return new Verdict(Verdict.Kind.PENDING, "requests are still running on " + name);
         }
         long unansweredCount = countUnanswered();

@@ -350,7 +350,7 @@ public final class ModelState {
     }
 
     /** {@code canary} is this model's held canary, if it has one. */
-    void recordOutcomes(DigestOutcomes counts, @Nullable ModelState canary, long nowNanos) {
+    void recordOutcomes(DigestOutcomes counts, @Nullable ModelState canary, long intervalNanos, long nowNanos) {
         ReplicaVersion reported = ReplicaVersion.newBuilder()
                 .setDigest(counts.getDigest())
                 .setRuntime(counts.getRuntime())
@@ -360,14 +360,14 @@ public final class ModelState {
         boolean stable = RolloutRecords.matchesVersion(reported, history.getBaselineVersion());
         history.recordOutcomes(reported, counts, !stable, nowNanos);
         if (canary != null && RolloutRecords.matchesVersion(reported, canary.rollout.getVersion())) {
-            canary.rollout.recordOutcomes(counts, nowNanos);
+            canary.rollout.recordOutcomes(counts, intervalNanos, nowNanos);
         } else if (stable) {
             rollout.recordStableOutcomes(counts);
             if (canary != null) {
                 canary.rollout.recordStableOutcomes(counts);
             }
         } else if (RolloutRecords.matchesVersion(reported, rollout.getVersion())) {
-            rollout.recordOutcomes(counts, nowNanos);
+            rollout.recordOutcomes(counts, intervalNanos, nowNanos);
         }
     }
 

@@ -37,7 +37,7 @@ public final class ModelTracker {
             state.markDirty(canary);
         }
         for (DigestOutcomes outcomes : demand.getDigestsList()) {
-            model.recordOutcomes(outcomes, canary, nowNanos);
+            model.recordOutcomes(outcomes, canary, intervalNanos, nowNanos);
             ModelState owner = state.findOwner(demand.getModel(), outcomes.getDigest());
             if (outcomes.getStarvedCount() > 0 && owner != null && isStarvedByOtherModels(owner)) {
                 owner.getRollout().recordContention();

@@ -7,6 +7,9 @@ public final class PlacementThresholds {
     /** Absorbs the rounding of sums of fractional slots. */
     public static final double SLOT_TOLERANCE = 1e-6;
 
+    /** A gateway that the leader has asked to back off joins at most this many windows in one report. */
+    private static final int MAX_WINDOWS_PER_REPORT = 10;
+
     public static final Liveness LIVENESS = new Liveness(
             /* heartbeatNanos= */ 250 * MILLISECOND,
             /* suspectNanos= */ 600 * MILLISECOND,
@@ -176,7 +179,13 @@ public final class PlacementThresholds {
             double maxCorrection,
             double correctionDecay,
             double minSlots,
-            double urgentRate) {}
+            double urgentRate) {
+        /** Returns {@link #windowExpiryNanos} for a gateway whose last report covered {@code intervalNanos}. */
+        long computeExpiryNanos(long intervalNanos) {
+            return windowExpiryNanos
+                    * Math.clamp(Math.round((double) intervalNanos / windowNanos), 1, MAX_WINDOWS_PER_REPORT);
+        }
+    }
 
     /**
      * How much work planning may cause.

@@ -216,8 +216,8 @@ public final class Rollout {
         return history.getServingVersions().contains(other);
     }
 
-    void recordOutcomes(DigestOutcomes outcomes, long nowNanos) {
-        evaluation.recordOutcomes(outcomes, nowNanos);
+    void recordOutcomes(DigestOutcomes outcomes, long intervalNanos, long nowNanos) {
+        evaluation.recordOutcomes(outcomes, intervalNanos, nowNanos);
     }
 
     void recordStableOutcomes(DigestOutcomes outcomes) {
