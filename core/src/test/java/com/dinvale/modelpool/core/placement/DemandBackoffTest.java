@@ -15,7 +15,6 @@ class DemandBackoffTest {
     private static final int GATEWAY_COUNT = 24;
 
     private final SimulatedPool pool = new SimulatedPool(1);
-    private SimulatedClient client;
     private long messageCostNanos;
     private long busyUntilNanos;
     private long maxQueueDelayNanos;
@@ -27,8 +26,9 @@ class DemandBackoffTest {
         pool.addWorkers(20, SimulatedPool.createSpec(2, 3072, 3));
         pool.addModels(pool.createModel("model", Priority.STANDARD, 256, 10, 1, 1));
         pool.waitUntilSettled();
-        client = new SimulatedClient(pool, Map.of("model", 2000.0));
+        SimulatedClient client = new SimulatedClient(pool, Map.of("model", 2000.0));
         pool.advanceSeconds(10);
+        assertThat(client.replies.getLast().isSuccess()).isTrue();
         pool.messageRunner = delivery -> {
             long delayNanos = Math.max(0, busyUntilNanos - pool.scheduler.getNanos());
             busyUntilNanos = pool.scheduler.getNanos() + delayNanos + messageCostNanos;
