@@ -1,10 +1,11 @@
 package com.dinvale.modelpool.worker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.dinvale.modelpool.api.ThreadScheduling;
 import com.dinvale.modelpool.runtime.Linux;
-import java.util.BitSet;
+import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** Keeps one CPU busy until it is closed. */
 final class CpuStarvation implements AutoCloseable {
@@ -17,20 +18,25 @@ final class CpuStarvation implements AutoCloseable {
     static final String SPIN_COMMAND =
             "chrt --idle 0 python3 -c 'import os; any(os.sched_setaffinity(0, [" + CPU + "]) for _ in iter(int, 1))'";
 
-    private volatile boolean closed;
+    /** A thread of this JVM would stop for each garbage collection. */
+    private final Process spinner;
 
-    CpuStarvation() {
-        CompletableFuture<Void> bound = new CompletableFuture<>();
-        Thread.ofPlatform().daemon().start(() -> {
-            BitSet cpus = new BitSet();
-            cpus.set(CPU);
-            Linux.setAffinity(0, cpus);
-            bound.complete(null);
-            while (!closed) {
-                Thread.onSpinWait();
-            }
-        });
-        bound.join();
+    CpuStarvation() throws IOException {
+        spinner = new ProcessBuilder(
+                        "setpriv",
+                        "--pdeathsig",
+                        "KILL",
+                        "taskset",
+                        "--cpu-list",
+                        Integer.toString(CPU),
+                        "sh",
+                        "-c",
+                        "echo; while :; do :; done")
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        assertThat(spinner.getInputStream().read())
+                .as("the first output of the spinning process")
+                .isEqualTo('\n');
     }
 
     /** Ends the idle policy of {@link #SPIN_COMMAND} in {@code processes}, because other processes may use that CPU too. */
@@ -40,6 +46,6 @@ final class CpuStarvation implements AutoCloseable {
 
     @Override
     public void close() {
-        closed = true;
+        spinner.destroyForcibly().onExit().join();
     }
 }
