@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * Replays a history through one central token bucket per model, and compares its refusals with the pool's. The scenario
  * must have no groups of models, no quota changes and the default burst.
  *
- * <p>Usage: {@code java -cp "$(bin/build)/lib/*" benchmarks/coordination/CompareQuota.java DIR/history.bin}
+ * <p>Usage: {@code java -cp "$(bin/build)/lib/*:$(bin/build)/lib/tools/*" benchmarks/coordination/CompareQuota.java DIR/history.bin}
  */
 final class CompareQuota {
     private record Request(long sentMicros, long latencyMicros, boolean refused) {}

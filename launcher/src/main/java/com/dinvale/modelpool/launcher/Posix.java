@@ -23,14 +23,6 @@ public final class Posix {
 
     private Posix() {}
 
-    /** Makes this process the leader of its own process group, unless it already is. */
-    public static void leadProcessGroup() {
-        long pid = ProcessHandle.current().pid();
-        if (!ProcessStat.read(pid).map(stat -> stat.processGroup() == pid).orElse(false)) {
-            callFunction(findFunction("setpgid"), 0, 0);
-        }
-    }
-
     /** Sends {@code signal} to a process, or with a negative {@code pid} to a group. Returns whether it exists. */
     public static boolean sendSignal(long pid, int signal) {
         return callFunction(KillHolder.KILL, Math.toIntExact(pid), signal) == 0;

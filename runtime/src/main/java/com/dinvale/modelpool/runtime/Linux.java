@@ -98,7 +98,7 @@ public final class Linux {
     }
 
     /** Makes this process the leader of a new process group in the same session. */
-    static void createProcessGroup() {
+    public static void createProcessGroup() {
         callFunction(findFunction("setpgid"), 0, 0, 0);
     }
 

@@ -80,6 +80,20 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
+    /** The launch script keeps these modules off the class path of nodes, except that of a proxy with {@code --dir}. */
+    @Test
+    void nodeCommandsUseNoTools() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(ROOT + ".cli", ROOT + ".cli.node..", ROOT + ".cli.logging..")
+                .and()
+                .doNotHaveSimpleName("ProxyCommand")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(ROOT + ".bench..", ROOT + ".simulator..", ROOT + ".launcher..")
+                .check(CLASSES);
+    }
+
     @Test
     void coreHasNoIoThreadsClocksOrUnseededRandomness() {
         noClasses()

@@ -4,7 +4,6 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.cli.logging.Logging;
-import com.dinvale.modelpool.launcher.Posix;
 import com.dinvale.modelpool.transport.NameResolver;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
@@ -83,7 +82,7 @@ abstract class NodeCommand implements Callable<Integer> {
             throws InterruptedException {
         NameResolver.disableCaching();
         if (processGroup) {
-            Posix.leadProcessGroup();
+            ProcessGroup.leadProcessGroup();
         }
         Logging.configureNode(id);
         RunningNode node;
