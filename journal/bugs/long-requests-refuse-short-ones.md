@@ -6,7 +6,7 @@
 
 **Cause:** Admission compares a request's timeout with the model's mean execution time. Refused requests never enter that mean, and it was measured again only while the model was idle.
 
-**Fix:** `TrialBudget`. After a second of such refusals, one request is admitted to an idle slot. Each trial that gives a result allows two more, up to 32.
+**Fix:** `ProbeBudget`. After a second of such refusals, one request is admitted to an idle slot. Each trial that gives a result allows two more, up to 32.
 One that times out ends the trials for ten execution times for each gateway, and does not count against its version.
 
 The first version lacked that last sentence, and a model-run black-box test of it found two regressions. One hopeless trial per second overloaded a program of 4 s that ignores
@@ -16,4 +16,4 @@ cancellation, so all of another caller's requests failed. The trials' timeouts a
 gets `DEADLINE` instead of `NO_CAPACITY`.
 
 **Test:** `AdmissionTest.shortRequestsAreAdmittedAlthoughTheMeanExceedsTheirTimeout` and the two tests of trials that time out.
-`shortRequestsAreAdmittedInTheirFirstSecond` and `shortRequestsAreAdmittedAfterATrialHasTimedOut` are expected to fail.
+`shortRequestsAreAdmittedInTheirFirstSecond` and `shortRequestsAreAdmittedAfterAProbeHasTimedOut` are expected to fail.

@@ -20,4 +20,5 @@ The cycle remains possible if that many virtual threads load classes at once whi
 for each connection would exclude it, but a store may have thousands of idle connections. The controller's number is lower because
 its virtual threads compute, and compete with the event loop.
 
-**Test.** `CarrierThreadsTest` starts a JVM with each role's options, and runs a virtual thread while 32 others wait in a class loader.
+**Test.** `CarrierThreadsTest` starts a JVM with each role's options, and runs a virtual thread while 32 others wait in a class loader. With 64 others under the controller's options,
+`virtualThreadRunsWhileOthersWaitInClassLoadersOnEveryCarrier` is expected to fail.

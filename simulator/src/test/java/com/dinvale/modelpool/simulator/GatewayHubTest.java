@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.simulator.Environment.MILLISECOND;
 import static com.dinvale.modelpool.simulator.Environment.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -61,6 +62,32 @@ class GatewayHubTest {
                 .allMatch(gateway -> world.gateways.stream()
                         .allMatch(other -> other.equals(gateway)
                                 || gateway.getCoordinator().isLinkWorking(other.id)));
+    }
+
+    @Test
+    @ExpectedFailure(journal = "quadratic-gateway-heartbeats.md", message = "messages per gateway and second")
+    void messagesPerGatewayDoNotGrowWithThePoolWhileManySmallQuotasAreUsed() {
+        world.startGateways(20, MILLISECOND);
+        List<String> names =
+                IntStream.range(0, 100).mapToObj(index -> "model-" + index).toList();
+        operator.applyPool(names.stream()
+                .map(name -> operator.createModel(name, 10, 10).build())
+                .toList());
+        world.time.advanceBy(5 * SECOND);
+        world.time.scheduleRepeating(
+                2 * MILLISECOND, () -> world.selectRandom(world.gateways).sendRequest(world.selectRandom(names)));
+        world.time.advanceBy(3 * SECOND);
+
+        world.gateways.forEach(gateway -> gateway.peerMessageCount = 0);
+        world.time.advanceBy(SECOND);
+
+        // Heartbeats to all 19 peers are 190 messages.
+        assertThat(world.gateways.stream()
+                                .mapToLong(gateway -> gateway.peerMessageCount)
+                                .sum()
+                        / 20)
+                .as("messages per gateway and second")
+                .isLessThan(190);
     }
 
     @Test

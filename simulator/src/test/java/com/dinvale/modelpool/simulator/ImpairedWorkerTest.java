@@ -10,6 +10,7 @@ import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
 import com.dinvale.modelpool.core.placement.Planner;
 import com.dinvale.modelpool.core.placement.state.EventLog;
 import com.dinvale.modelpool.core.placement.state.PlacementEvent;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -136,6 +137,20 @@ class ImpairedWorkerTest {
         world.time.advanceBy(10 * SECOND);
         // One of six models that loses 1% of its results makes 0.17% of all.
         assertThat(measureResultShare(20 * SECOND)).isGreaterThan(0.9984);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "slow-worker-keeps-reserve.md", message = "pinned replicas of the slow worker")
+    void workerThatComputesSlowlyLosesItsPinnedReplicas() {
+        startPool(3, 1);
+        WorkerNode slow = findHolder();
+
+        slow.slowdownFactor = 50;
+        world.time.advanceBy(30 * SECOND);
+
+        assertThat(describeWorker(slow).replicas())
+                .as("pinned replicas of the slow worker")
+                .noneMatch(replica -> replica.getReplicaClass() == ReplicaClass.PINNED);
     }
 
     @Test

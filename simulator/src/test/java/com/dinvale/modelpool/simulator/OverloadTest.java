@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.core.placement.ClusterInspector;
 import com.dinvale.modelpool.core.placement.ModelView;
 import com.dinvale.modelpool.simulator.ShortageRun.Shape;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -138,5 +139,25 @@ class OverloadTest {
 
         assertThat(critical.getSuccessRatio(2, 14)).isGreaterThanOrEqualTo(0.999);
         assertThat(cold).allMatch(source -> source.getSuccessRatio(13, 14.5) == 1);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "loads-starve-in-shortage.md", message = "ready replicas of the cold model")
+    void firstReplicaLoadsDuringALastingShortage() {
+        LoadedPool pool = new LoadedPool(2, 24, 4, false, 1);
+        pool.addModel("critical", CRITICAL, 30, 180, 18, 240);
+        pool.addModel("bulk", BULK, 25, 2000, 1, 1500);
+        Traffic cold = pool.addModel("cold", STANDARD, 5, 5000, 0, 0);
+        pool.startPool();
+        pool.setCpuCount(0.6 * pool.countNeededCpus());
+        pool.runFor(2);
+
+        cold.setRate(20);
+        // Without a shortage, the load takes under 1 s.
+        pool.runFor(5);
+
+        assertThat(describeModel(pool, "cold").replicas().ready())
+                .as("ready replicas of the cold model")
+                .isPositive();
     }
 }

@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.simulator.ZoneExperiment.INVOICE;
 import static com.dinvale.modelpool.simulator.ZoneExperiment.RECEIPT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class ZoneEventTest {
@@ -13,6 +14,18 @@ class ZoneEventTest {
         ZoneExperiment experiment = new ZoneExperiment(0.03, 1);
         experiment.advanceTo(15);
         assertThat(experiment.computeCrossingShare(0, 15)).isLessThan(0.1);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "full-small-pool-crosses-zones.md", message = "share of the bytes that cross zones")
+    void requestsOfASmallPoolStayInTheirZonesDuringTheSurge() {
+        ZoneExperiment experiment = new ZoneExperiment(0.03, 1);
+        experiment.advanceTo(4);
+        experiment.startSurge();
+        experiment.advanceTo(20);
+        assertThat(experiment.computeCrossingShare(10, 20))
+                .as("share of the bytes that cross zones")
+                .isLessThan(0.1);
     }
 
     /** The scenario {@code month-end-zones} with 40 workers, and with shorter phases. */

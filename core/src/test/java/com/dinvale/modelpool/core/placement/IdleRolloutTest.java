@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -141,6 +142,24 @@ class IdleRolloutTest {
 
         assertThat(fixture.collectReplies(10).stream().map(Reply::digest).distinct())
                 .containsOnly(expectedDigest);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "rejecting-stable-version-stays.md", message = "digests with results after the halt")
+    void stableVersionThatRejectsEveryRequestIsReplacedAfterAHalt() {
+        fixture.behaviorsByDigest.put("b", Behavior.REJECTING);
+        completeWithoutRequests(0);
+        pool.unloadableDigests.add("c");
+        fixture.startRollout("c");
+        pool.advanceSeconds(20);
+        assertThat(fixture.getRollout().phase()).isEqualTo("halted");
+
+        fixture.rate = 10;
+        pool.advanceSeconds(40);
+
+        assertThat(fixture.collectResultDigests())
+                .as("digests with results after the halt")
+                .containsExactly(FIRST);
     }
 
     @ParameterizedTest

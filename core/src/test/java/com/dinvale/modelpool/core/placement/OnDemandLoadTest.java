@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.routing.Router;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -134,6 +135,24 @@ class OnDemandLoadTest {
         assertThat(client.replies)
                 .filteredOn(reply -> !reply.isSuccess() && reply.latencyNanos() > 500 * MILLISECOND)
                 .hasSizeLessThan(client.replies.size() / 20);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "full-pool-refuses-late.md", message = "requests that have ended as DEADLINE")
+    void poolThatIsFullOfBusyModelsRefusesWhatItCannotLoad() {
+        List<String> names = listNames("model-", 16);
+        startPool(4, 2, names);
+        pool.loadNanos = 1000 * MILLISECOND;
+
+        SimulatedClient client = startClient(names, 3);
+        pool.advanceSeconds(60);
+
+        assertThat(client.computeSuccessRatio()).isGreaterThan(0.45);
+        assertThat(client.replies.stream()
+                        .filter(reply -> reply.status().equals("DEADLINE"))
+                        .count())
+                .as("requests that have ended as DEADLINE")
+                .isLessThan(client.replies.size() / 100);
     }
 
     @Test

@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -84,6 +85,25 @@ class PrefetchTest {
         pool.advanceSeconds(5);
         assertThat(pool.listReady("model")).hasSizeGreaterThanOrEqualTo(10);
         assertThat(pool.fetchingLoadCount).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "environment-not-prefetched.md", message = "workers with the environment")
+    void environmentIsPrefetchedWithItsModel() {
+        pool.addWorkers(60, SPEC);
+        ModelPolicy.Builder model = createModel("model", 1024, 10);
+        model.getApprovedBuilder(0)
+                .getEnvironmentBuilder()
+                .setDigest("environment")
+                .setSizeBytes(256 << 20);
+        pool.addModels(model);
+
+        waitUntilPrefetched(pool);
+
+        assertThat(pool.getCachingWorkers("model.0")).hasSizeGreaterThanOrEqualTo(10);
+        assertThat(pool.getCachingWorkers("environment"))
+                .as("workers with the environment")
+                .hasSizeGreaterThanOrEqualTo(9);
     }
 
     @Test
