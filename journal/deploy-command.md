@@ -52,4 +52,5 @@ digest and the chunks by the command and again by the store, and once by the wor
 The command skips the upload of a file that the store has. Sending while hashing would need the store to accept an upload whose
 digest follows its body, and was not tried.
 
-A good version after a first one that never loaded takes about 12 s instead of 1 s, because it goes through the trial of a rollout.
+A good version after a first one that never loaded took about 12 s instead of 1 s, because it goes through the trial of a rollout. After the later changes to
+rollouts that no longer shows: on a busy machine, one such deployment of a Python model took 5.4 s, and a first one 6.4 s. In virtual time it takes 1.1 s, against 1.3 s.

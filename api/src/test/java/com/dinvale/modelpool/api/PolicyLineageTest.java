@@ -45,12 +45,12 @@ class PolicyLineageTest {
     void forcedRestoreSupersedesLowerRevisionsButNoOtherRestoreOfItsEpoch() {
         Policy restored = PolicyLineage.extendLineage(COMMON.toBuilder().setRevision(2L << 40), 7, true)
                 .build();
-        Policy rival = PolicyLineage.extendLineage(COMMON.toBuilder().setRevision(2L << 40), 8, true)
+        Policy competing = PolicyLineage.extendLineage(COMMON.toBuilder().setRevision(2L << 40), 8, true)
                 .build();
 
         assertThat(includesPolicy(createSuccessor(restored, 3), createSuccessor(COMMON, 2)))
                 .isTrue();
-        assertThat(includesPolicy(createSuccessor(restored, 3), rival)).isFalse();
+        assertThat(includesPolicy(createSuccessor(restored, 3), competing)).isFalse();
     }
 
     @Test

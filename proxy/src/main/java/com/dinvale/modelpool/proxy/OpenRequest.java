@@ -81,7 +81,7 @@ sealed class OpenRequest implements RequestListener permits MessageStream {
     @Override
     public final void failForShutdown() {
         if (call != null && call.isUploading()) {
-            call.refuse(Reason.DRAINING, "this proxy is shutting down");
+            call.refuseCall(Reason.DRAINING, "this proxy is shutting down");
         }
     }
 

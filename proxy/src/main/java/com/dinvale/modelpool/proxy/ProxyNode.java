@@ -120,7 +120,7 @@ public final class ProxyNode implements RunningNode {
         Transport transport = new Transport(acceptLoop, settings.security());
         httpListener = listen(transport, settings.httpAddress(), TlsCredentials.Usage.HTTP_SERVER);
         grpcListener = listen(transport, settings.grpcAddress(), TlsCredentials.Usage.GRPC_SERVER);
-        acceptLoop.execute(() -> acceptLoop.scheduleRepeating(SWEEP_PERIOD.toNanos(), this::sweep));
+        acceptLoop.execute(() -> acceptLoop.scheduleRepeating(SWEEP_PERIOD.toNanos(), this::sweepConnections));
         LOG.info("proxy serves REST on port {} and gRPC on port {}", getHttpPort(), getGrpcPort());
     }
 
@@ -149,7 +149,7 @@ public final class ProxyNode implements RunningNode {
         });
     }
 
-    private void sweep() {
+    private void sweepConnections() {
         visitConnections(connection -> {
             if (draining) {
                 connection.retireConnection(/* serverExits= */ true);
@@ -190,7 +190,7 @@ public final class ProxyNode implements RunningNode {
         LOG.info("draining");
         ListenerDrain.closeListeners(List.of(httpListener.channel(), grpcListener.channel()));
         draining = true;
-        acceptLoop.execute(this::sweep);
+        acceptLoop.execute(this::sweepConnections);
         new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, DRAIN_GRACE.toNanos(), TimeUnit.NANOSECONDS)
                 .join();

@@ -75,14 +75,14 @@ final class RelayedCall implements ReplyListener {
             selectShard();
         }
         if (headers.error != null) {
-            refuse(Reason.BAD_REQUEST, headers.error);
+            refuseCall(Reason.BAD_REQUEST, headers.error);
         } else if (headers.headerBytes > MAX_HEADER_BYTES) {
-            refuse(
+            refuseCall(
                     Reason.TOO_LARGE,
                     431,
                     "the headers have " + headers.headerBytes + " bytes; the limit is " + MAX_HEADER_BYTES);
         } else if (caller.context.keysRequired() && !headers.hasBearerKey() && !headers.path.equals(GRPC_LIVE_PATH)) {
-            refuse(Reason.UNAUTHENTICATED, "this proxy needs a client key, as 'Authorization: Bearer KEY'");
+            refuseCall(Reason.UNAUTHENTICATED, "this proxy needs a client key, as 'Authorization: Bearer KEY'");
         } else if (reserveHeap()) {
             checkBodySize(headers.announcedBytes);
         }
@@ -94,7 +94,7 @@ final class RelayedCall implements ReplyListener {
         if (!caller.context
                 .heapBudget()
                 .tryReserve(head.modelName, critical || head.modelName.isEmpty(), getHeapBytes())) {
-            refuse(Reason.NO_CAPACITY, "this proxy's limit on calls in progress is reached");
+            refuseCall(Reason.NO_CAPACITY, "this proxy's limit on calls in progress is reached");
             return false;
         }
         chargedModel = head.modelName;
@@ -119,7 +119,7 @@ final class RelayedCall implements ReplyListener {
 
     private boolean checkBodySize(long bodyBytes) {
         if (bodyBytes > MAX_BODY_BYTES) {
-            refuse(
+            refuseCall(
                     Reason.TOO_LARGE,
                     "the body has at least " + bodyBytes + " bytes; the limit is " + MAX_REQUEST_BYTES);
         }
@@ -145,7 +145,7 @@ final class RelayedCall implements ReplyListener {
             body = new BodyBuffer(caller.context.budget(), critical);
         }
         if (!body.tryAppendRequest(data)) {
-            refuse(Reason.NO_CAPACITY, caller.context.budget().describeExhaustion());
+            refuseCall(Reason.NO_CAPACITY, caller.context.budget().describeExhaustion());
         }
     }
 
@@ -182,7 +182,7 @@ final class RelayedCall implements ReplyListener {
                 Math.min(headers.timeoutNanos, head.timeoutNanos));
         long ageNanos = System.nanoTime() - arrivalNanos;
         if (ageNanos >= timeoutNanos) {
-            refuse(Reason.NO_CAPACITY, "the body did not arrive within " + timeoutNanos / 1_000_000 + " ms");
+            refuseCall(Reason.NO_CAPACITY, "the body did not arrive within " + timeoutNanos / 1_000_000 + " ms");
             return;
         }
         long delayNanos = Math.min(timeoutNanos - ageNanos, Math.max(ageNanos, FIRST_UPLOAD_CHECK_NANOS));
@@ -208,7 +208,7 @@ final class RelayedCall implements ReplyListener {
     }
 
     /** Ends a call that has not been relayed. */
-    private void refuse(Reason reason, int httpStatus, String detail) {
+    private void refuseCall(Reason reason, int httpStatus, String detail) {
         endUpload();
         if (reason == Reason.NO_CAPACITY) {
             refreshProfile();
@@ -221,8 +221,8 @@ final class RelayedCall implements ReplyListener {
         onResponse(response);
     }
 
-    void refuse(Reason reason, String detail) {
-        refuse(reason, reason.getHttpStatus(), detail);
+    void refuseCall(Reason reason, String detail) {
+        refuseCall(reason, reason.getHttpStatus(), detail);
     }
 
     /** A call that an outdated deadline or priority refuses is never relayed, which is what refreshes those otherwise. */

@@ -111,7 +111,7 @@ final class RequestHead {
                     readParameters(reader);
                 } else if (reader.peekKind() == Kind.ARRAY) {
                     reader.startArray();
-                    reader.skimArray();
+                    reader.skipArrayUnvalidated();
                 } else {
                     reader.skipValue();
                 }

@@ -13,7 +13,7 @@ final class MemoryMonitor implements RequestMemory, AllocationHook.TensorAllocat
     /** Other requests may exceed the limit by this much, until a stopped one has freed its memory. */
     private static final long OVERDRAFT_BYTES = 32 << 20;
 
-    /** A request up to this size is blamed for an excess only if there is no larger one. */
+    /** A request up to this size is charged with an excess only if there is no larger one. */
     private static final long SMALL_REQUEST_BYTES = 8 << 20;
 
     private static final long MIN_PERIOD_CPU_NANOS = 2_000_000;
@@ -209,8 +209,8 @@ final class MemoryMonitor implements RequestMemory, AllocationHook.TensorAllocat
         }
         // Beside a stopped request, only further growth shows that another one takes too much.
         if (!stopping || (-availableBytes > OVERDRAFT_BYTES && growthBytes > SMALL_REQUEST_BYTES)) {
-            boolean blamesAny = !stopping && growthBytes > OVERDRAFT_BYTES;
-            Request largest = findLargestRequest(blamesAny ? -1 : SMALL_REQUEST_BYTES);
+            boolean attributesToAny = !stopping && growthBytes > OVERDRAFT_BYTES;
+            Request largest = findLargestRequest(attributesToAny ? -1 : SMALL_REQUEST_BYTES);
             if (largest != null) {
                 stopRequest(largest);
             } else if (stopping && growthBytes > ProcessMemory.getLimitBytes()) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps each request and each load of a shared ONNX process within a limit of its own. A large tensor is refused before it is
  * written. Other memory is sampled: a thread has taken at most what it has faulted in, and at most what the process has
- * grown by, so no thread is blamed for another's memory (journal/shared-processes.md). Thread-safe.
+ * grown by, so no thread is charged for another's memory (journal/shared-processes.md). Thread-safe.
  */
 final class SharedMemoryMonitor implements AllocationHook.TensorAllocator {
     /** In this much CPU time, a request can touch half of the runtime's headroom. */

@@ -16,7 +16,7 @@ final class ClientCall implements InferenceCall<String> {
     static final String ENDLESS_INPUT = "endless";
     static final String CRASHING_INPUT = "crash";
 
-    private enum Behaviour {
+    private enum Behavior {
         PLAIN,
         NAMES_VERSION,
         NAMES_UNKNOWN_MODEL,
@@ -33,7 +33,7 @@ final class ClientCall implements InferenceCall<String> {
     private final World world;
     private final ReplyLedger ledger;
     private final String modelName;
-    private final Behaviour behaviour;
+    private final Behavior behavior;
     private final long arrivalNanos;
     private final PromiseChecker.Request request;
     private String version = "";
@@ -47,21 +47,21 @@ final class ClientCall implements InferenceCall<String> {
         this.world = world;
         arrivalNanos = process.getNanos();
         request = world.checker.startRequest(process, modelName, model == null ? 0 : model.getDeadlineNanos());
-        behaviour = world.drawChance(world.unusualRequestChance)
-                ? world.selectRandom(List.of(Behaviour.values()))
-                : Behaviour.PLAIN;
-        if (behaviour == Behaviour.NAMES_VERSION && model != null && model.getApprovedCount() > 0) {
+        behavior = world.drawChance(world.unusualRequestChance)
+                ? world.selectRandom(List.of(Behavior.values()))
+                : Behavior.PLAIN;
+        if (behavior == Behavior.NAMES_VERSION && model != null && model.getApprovedCount() > 0) {
             version = world.drawChance(0.1)
                     ? "unknown"
                     : world.selectRandom(model.getApprovedList()).getDigest();
-        } else if (behaviour == Behaviour.SHORT_TIMEOUT) {
+        } else if (behavior == Behavior.SHORT_TIMEOUT) {
             timeoutNanos = world.random.nextLong(60 * World.MILLISECOND);
         }
     }
 
     @Override
     public String getModelName() {
-        return behaviour == Behaviour.NAMES_UNKNOWN_MODEL ? "unknown" : modelName;
+        return behavior == Behavior.NAMES_UNKNOWN_MODEL ? "unknown" : modelName;
     }
 
     @Override
@@ -81,7 +81,7 @@ final class ClientCall implements InferenceCall<String> {
 
     @Override
     public boolean isDuplicate() {
-        return behaviour == Behaviour.DUPLICATE;
+        return behavior == Behavior.DUPLICATE;
     }
 
     @Override
@@ -98,7 +98,7 @@ final class ClientCall implements InferenceCall<String> {
     public void onAdmitted(CallHandle<String> handle) {
         world.checker.recordAdmission(modelName);
         ledger.admittedCalls.add(this);
-        switch (behaviour) {
+        switch (behavior) {
             case INVALID_TENSORS -> handle.rejectInputs(Failure.createInvalid(Reason.BAD_REQUEST, "invalid tensors"));
             case SLOW_UPLOAD ->
                 scheduleSoon(() -> {

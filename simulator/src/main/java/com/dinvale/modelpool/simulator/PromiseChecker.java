@@ -83,10 +83,10 @@ final class PromiseChecker {
         }
         while (!openRequests.isEmpty()
                 && (openRequests.element().replied
-                        || openRequests.element().isExcused()
+                        || openRequests.element().isExempt()
                         || openRequests.element().dueNanos < world.getNanos())) {
             Request request = openRequests.remove();
-            if (!request.replied && !request.isExcused()) {
+            if (!request.replied && !request.isExempt()) {
                 throw new ViolationException("P1", request + " has no reply");
             }
         }
@@ -175,12 +175,12 @@ final class PromiseChecker {
         }
 
         /** A gateway that is killed or paused leaves the reply to the client's own deadline. */
-        private boolean isExcused() {
+        private boolean isExempt() {
             return gateway.isKilled() || gateway.getPauseCount() != pauseCount;
         }
 
         void recordReply() {
-            if (replied || (world.getNanos() > dueNanos && !isExcused())) {
+            if (replied || (world.getNanos() > dueNanos && !isExempt())) {
                 throw new ViolationException(
                         "P1", this + (replied ? " has a second reply" : " has its reply after the deadline"));
             }

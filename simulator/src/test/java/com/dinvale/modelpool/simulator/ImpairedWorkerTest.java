@@ -204,7 +204,7 @@ class ImpairedWorkerTest {
     }
 
     @Test
-    void gatewayInsideAGrayZoneDoesNotVouchForItsWorkers() {
+    void gatewayInsideAGrayZoneDoesNotHideTheImpairmentOfItsWorkers() {
         startPool(2, 1);
         String zone = findHolder().spec.getZone();
         Map<Boolean, List<WorkerNode>> workers = world.workers.stream()

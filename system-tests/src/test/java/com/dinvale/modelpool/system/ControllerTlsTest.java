@@ -54,10 +54,10 @@ class ControllerTlsTest {
             Address raft = findAddress(node, "--raft-port");
             Address link = findAddress(node, "--link-port");
 
-            try (AdminClient stranger =
+            try (AdminClient unauthenticated =
                     new AdminClient(List.of(node.parseHttpAddress()), "wrong", manifest.findAuthorityFile())) {
                 for (String path : List.of("/v1/pool", "/v1/members", "/v1/snapshot", "/metrics")) {
-                    assertThat(stranger.sendRequest("GET", path, null).status())
+                    assertThat(unauthenticated.sendRequest("GET", path, null).status())
                             .as(path)
                             .isEqualTo(401);
                 }

@@ -51,7 +51,7 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
         int chunkCount = manifest == null ? 0 : manifest.getChunkCount();
         for (int index : request.getChunkIndexesList()) {
             if (index < 0 || index >= chunkCount || requested.size() == MAX_REQUESTED_CHUNKS) {
-                refuse("chunk " + index + " is not below " + chunkCount + ", or more than " + MAX_REQUESTED_CHUNKS
+                refuseUpload("chunk " + index + " is not below " + chunkCount + ", or more than " + MAX_REQUESTED_CHUNKS
                         + " are outstanding");
                 return;
             }
@@ -67,9 +67,10 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
     private void subscribe(ChunkSubscription received) {
         CacheEntry found = server.findEntry(received.getDigest());
         if (received.getProtocolVersion() != PeerChannel.PROTOCOL_VERSION) {
-            refuse("protocol version " + received.getProtocolVersion() + " is not " + PeerChannel.PROTOCOL_VERSION);
+            refuseUpload(
+                    "protocol version " + received.getProtocolVersion() + " is not " + PeerChannel.PROTOCOL_VERSION);
         } else if (found == null || found.isDamaged()) {
-            refuse("it does not have the artifact");
+            refuseUpload("it does not have the artifact");
         } else {
             subscription = received;
             entry = found;
@@ -206,10 +207,10 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
 
     @Override
     public void onDiscarded() {
-        refuse("it no longer has the artifact");
+        refuseUpload("it no longer has the artifact");
     }
 
-    private void refuse(String cause) {
+    private void refuseUpload(String cause) {
         requested.clear();
         PeerChannel.sendHeader(
                 channel, TransferReply.newBuilder().setRefusal(cause).build());

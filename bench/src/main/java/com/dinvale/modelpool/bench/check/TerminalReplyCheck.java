@@ -14,7 +14,7 @@ final class TerminalReplyCheck extends PromiseCheck {
     private final Map<Long, BitSet> endedByStream = new HashMap<>();
     private final Map<Integer, HistoryEvent.ModelChanged> changesByModel = new HashMap<>();
     private long requestCount;
-    private long excusedCount;
+    private long exemptCount;
 
     TerminalReplyCheck(History history, FaultTimeline faults) {
         super(history, faults);
@@ -63,7 +63,7 @@ final class TerminalReplyCheck extends PromiseCheck {
                     addViolation(
                             attempt, "no terminal reply, though the gateway was not killed, paused or partitioned");
                 } else if (attempt.last) {
-                    excusedCount++;
+                    exemptCount++;
                 }
             }
             default -> {}
@@ -91,6 +91,6 @@ final class TerminalReplyCheck extends PromiseCheck {
                 "P1",
                 "one terminal reply",
                 requestCount > 0,
-                formatText("%d requests; %d lost with a failed gateway", requestCount, excusedCount));
+                formatText("%d requests; %d lost with a failed gateway", requestCount, exemptCount));
     }
 }

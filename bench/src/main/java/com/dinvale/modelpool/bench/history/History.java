@@ -152,10 +152,6 @@ public final class History {
         return startMicros;
     }
 
-    public long getEndMicros() {
-        return startMicros + Math.round(header.scenario().durationS() * RunClock.SECOND);
-    }
-
     /** Returns the number of measured seconds, a final partial one included. */
     public int countSeconds() {
         return (int) Math.ceil(header.scenario().durationS());

@@ -118,7 +118,7 @@ class CheckerTest {
         "KILL, 0, 1.2, P1",
         "RESTART, 0, 1.05, P1"
     })
-    void onlyItsOwnGatewaysFailureExcusesALostRequest(Action action, int gateway, double fromS, String violated) {
+    void onlyItsOwnGatewaysFailureExemptsALostRequest(Action action, int gateway, double fromS, String violated) {
         history.addRequests(INVOICES, 1, 1, 1, 0.1, ReplyCode.TRANSPORT_ERROR);
         history.addFault(action, NodeRole.GATEWAY, gateway, fromS, 5);
         assertViolated(violated);
@@ -316,7 +316,7 @@ class CheckerTest {
 
     @ParameterizedTest
     @CsvSource({"4, 11, ''", "6, 11, P4", "4, 4.5, P1"})
-    void deletionOfAModelIsDurableAndExcusesOnlyLaterRequests(double readS, double requestS, String violated) {
+    void deletionOfAModelIsDurableAndExemptsOnlyLaterRequests(double readS, double requestS, String violated) {
         long micros = HistoryBuilder.convertTime(5);
         history.addEvent(new HistoryEvent.ModelChanged(
                 micros,

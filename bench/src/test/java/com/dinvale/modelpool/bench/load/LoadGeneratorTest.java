@@ -67,13 +67,12 @@ class LoadGeneratorTest {
         "close, TRANSPORT_ERROR, 4"
     })
     void everyAttemptIsRecordedWithItsOutcome(
-            String behaviour, ReplyCode expectedCode, int attemptsPerRequest, @TempDir Path directory)
-            throws Exception {
+            String behavior, ReplyCode expectedCode, int attemptsPerRequest, @TempDir Path directory) throws Exception {
         HttpServer server = HttpServer.create(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 100,
                 "/v2/models/m/infer",
-                exchange -> handleRequest(exchange, behaviour));
+                exchange -> handleRequest(exchange, behavior));
         server.start();
         Address address = new Address("127.0.0.1", server.getAddress().getPort());
         RunClock clock = new RunClock();
@@ -105,7 +104,7 @@ class LoadGeneratorTest {
         assertThat(codes).containsOnly(expectedCode).hasSize((int) requestCount * attemptsPerRequest);
     }
 
-    private static void handleRequest(HttpExchange exchange, String behaviour) throws IOException {
+    private static void handleRequest(HttpExchange exchange, String behavior) throws IOException {
         try (exchange) {
             String input = Json.MAPPER
                     .readTree(exchange.getRequestBody().readAllBytes())
@@ -113,21 +112,21 @@ class LoadGeneratorTest {
                     .asString();
             assertThat(exchange.getRequestHeaders().getFirst("modelpool-tenant"))
                     .matches("tenant-[1-6]");
-            if (behaviour.startsWith("answer")) {
+            if (behavior.startsWith("answer")) {
                 Workload workload = HEADER.createWorkload();
                 String hashed = workload.createArtifact(workload.getModels().getFirst(), 0)
                                 .formatHeader()
-                        + (behaviour.equals("answer") ? input : "other");
+                        + (behavior.equals("answer") ? input : "other");
                 byte[] body = ("{\"model_version\":\"d\",\"outputs\":[{\"data\":[\""
                                 + HexFormat.of()
                                         .formatHex(Digests.createSha256().digest(hashed.getBytes(UTF_8))) + "\"]}]}")
                         .getBytes(UTF_8);
                 exchange.sendResponseHeaders(200, body.length);
                 exchange.getResponseBody().write(body);
-            } else if (behaviour.startsWith("refuse")) {
+            } else if (behavior.startsWith("refuse")) {
                 exchange.getResponseHeaders().add("modelpool-outcome", "overload");
                 exchange.getResponseHeaders().add("modelpool-reason", "QUOTA_EXCEEDED");
-                if (behaviour.equals("refuse")) {
+                if (behavior.equals("refuse")) {
                     exchange.getResponseHeaders().add("Retry-After", "1");
                 }
                 exchange.sendResponseHeaders(429, -1);

@@ -58,7 +58,7 @@ final class RecoveryDriver {
     }
 
     private WitnessRecovery.Step advanceRecovery(Map<String, MemberStatus> statuses) {
-        WitnessRecovery.Step step = recovery.advance(new WitnessRecovery.Observation(
+        WitnessRecovery.Step step = recovery.advanceRecovery(new WitnessRecovery.Observation(
                 id,
                 statuses,
                 () -> readLogState(Objects.requireNonNull(statuses.get(id))),

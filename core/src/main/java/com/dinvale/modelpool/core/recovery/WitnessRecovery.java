@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * DELAYING         DELAY_NANOS have passed, and the witnesses agree       ASKING_GATEWAYS
  * ASKING_GATEWAYS  a majority of the gateways has promised                ASKING_MEMBERS
  * ASKING_GATEWAYS  the witnesses no longer agree                          DELAYING
- * ASKING_GATEWAYS  a rival has been promised an epoch that is as high     IDLE
+ * ASKING_GATEWAYS  another member has been promised an epoch as high      IDLE
  * ASKING_MEMBERS   a majority of the members has promised and stopped     IDLE, with the origin of the new epoch
  * ASKING_MEMBERS   otherwise                                              IDLE
  * any other        this member is no longer the proposer                  IDLE
@@ -97,7 +97,7 @@ public record WitnessRecovery(Phase phase, EpochPromise proposal, long startNano
             List<String> gatewayIds,
             @Nullable GroupOrigin origin) {}
 
-    public Step advance(Observation observation) {
+    public Step advanceRecovery(Observation observation) {
         if (phase == Phase.ASKING_MEMBERS) {
             return completeRecovery(observation);
         }
@@ -191,7 +191,7 @@ public record WitnessRecovery(Phase phase, EpochPromise proposal, long startNano
         EpochPromise current = proposal;
         if (EpochPromises.getPromisedEpoch(proposal, policy.getClusterId()) < lastEpoch + EPOCH_STEP) {
             if (phase == Phase.ASKING_GATEWAYS) {
-                // The new delay lets a rival finish.
+                // The new delay lets a competing member finish.
                 return moveTo(Phase.IDLE, "another controller has proposed epoch " + lastEpoch);
             }
             if (lastEpoch + EPOCH_STEP > RecoveryRule.MAX_EPOCH) {

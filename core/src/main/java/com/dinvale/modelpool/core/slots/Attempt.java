@@ -93,7 +93,7 @@ abstract class Attempt<P> {
     abstract void callModels(List<ReplicaExecutor.ModelCall<P>> calls, Consumer<List<RequestOutcome<P>>> receiver);
 
     /** The attempt will have no result. Releases its input unless it has started. */
-    abstract void refuse(Refused.Cause cause, long freeInNanos);
+    abstract void refuseAttempt(Refused.Cause cause, long freeInNanos);
 
     /** Only releases the output if the attempt has had its reply. */
     abstract void complete(RequestOutcome<P> outcome, ExecutionTime time);

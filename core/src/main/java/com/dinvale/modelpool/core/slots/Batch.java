@@ -73,7 +73,7 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
             } else if (index != keptIndex && !attempt.stopped) {
                 // Its gateway dispatches it again, to whichever slot is free.
                 attempt.stopped = true;
-                attempt.refuse(Refused.Cause.BUSY, 0);
+                attempt.refuseAttempt(Refused.Cause.BUSY, 0);
             }
         }
         attempts.retainAll(List.of(attempts.get(keptIndex)));
@@ -181,7 +181,7 @@ final class Batch<P> implements ReplicaExecutor.Completion<P> {
         }
     }
 
-    void end(long nowNanos) {
+    void endBatch(long nowNanos) {
         setRunning(false, nowNanos);
         ended = true;
     }

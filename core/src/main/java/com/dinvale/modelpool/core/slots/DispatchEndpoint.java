@@ -384,7 +384,7 @@ public final class DispatchEndpoint<P> {
             }
 
             @Override
-            void refuse(Refused.Cause cause, long freeInNanos) {
+            void refuseAttempt(Refused.Cause cause, long freeInNanos) {
                 attempts.remove(dispatch.getAttemptId());
                 failCalls();
                 if (batch == null) {

@@ -270,11 +270,11 @@ public final class SlotScheduler<P> {
     /** Starts, queues or refuses an attempt for an accepting replica. */
     void submitAttempt(SlotReplica<P> replica, Attempt<P> attempt) {
         if (attempt.isExpired(attempt.arrivalNanos)) {
-            attempt.refuse(Refused.Cause.EXPIRED, 0);
+            attempt.refuseAttempt(Refused.Cause.EXPIRED, 0);
             return;
         }
         if (attempt.isOutputBackedUp()) {
-            attempt.refuse(Refused.Cause.BUSY, 0);
+            attempt.refuseAttempt(Refused.Cause.BUSY, 0);
             return;
         }
         // Waiting attempts whose rank has risen since the last event go first.
@@ -297,7 +297,7 @@ public final class SlotScheduler<P> {
             startBatch(replica, List.of(attempt), available);
             attempt.onAccepted(0);
         } else if ((attempt.isLowered() ? table.getSharedCount() : table.countUsableSlots(replica)) == 0) {
-            attempt.refuse(Refused.Cause.BUSY, limits.maxQueueNanos());
+            attempt.refuseAttempt(Refused.Cause.BUSY, limits.maxQueueNanos());
         } else {
             enqueueOrRefuse(replica, attempt);
         }
@@ -314,7 +314,7 @@ public final class SlotScheduler<P> {
             expiryTimer.scheduleBy(attempt.getExpiryNanos());
             attempt.onAccepted(waitNanos);
         } else {
-            attempt.refuse(Refused.Cause.BUSY, waitNanos);
+            attempt.refuseAttempt(Refused.Cause.BUSY, waitNanos);
         }
     }
 
@@ -350,7 +350,7 @@ public final class SlotScheduler<P> {
         } else {
             batch.cancelIfUnneeded();
         }
-        attempt.refuse(cause, 0);
+        attempt.refuseAttempt(cause, 0);
     }
 
     private void stopExpiredAttempts() {
@@ -568,7 +568,7 @@ public final class SlotScheduler<P> {
 
     private void endBatch(Batch<P> batch) {
         chargeSlotTime();
-        batch.end(scheduler.getNanos());
+        batch.endBatch(scheduler.getNanos());
         batch.replica.batches.remove(batch);
         table.vacateSlotsOf(batch);
     }

@@ -21,7 +21,7 @@ public final class TimedExecution implements ReplicaExecutor.Execution {
         this.serviceNanos = serviceNanos;
         this.onEnd = onEnd;
         resumeNanos = scheduler.getNanos();
-        timer = scheduler.schedule(serviceNanos, this::end);
+        timer = scheduler.schedule(serviceNanos, this::endExecution);
     }
 
     /** Returns whether the batch occupies any of {@code otherIndexes}. It occupies none if it is suspended or has ended. */
@@ -51,7 +51,7 @@ public final class TimedExecution implements ReplicaExecutor.Execution {
         if (receivedNanos < serviceNanos) {
             slotIndexes = nextIndexes;
             resumeNanos = scheduler.getNanos();
-            timer = scheduler.schedule(serviceNanos - receivedNanos, this::end);
+            timer = scheduler.schedule(serviceNanos - receivedNanos, this::endExecution);
         }
     }
 
@@ -60,7 +60,7 @@ public final class TimedExecution implements ReplicaExecutor.Execution {
         suspend();
         if (receivedNanos < serviceNanos) {
             serviceNanos = receivedNanos;
-            timer = scheduler.schedule(0, this::end);
+            timer = scheduler.schedule(0, this::endExecution);
         }
     }
 
@@ -69,7 +69,7 @@ public final class TimedExecution implements ReplicaExecutor.Execution {
         return Math.min(serviceNanos, receivedNanos + (slotIndexes.isEmpty() ? 0 : scheduler.getNanos() - resumeNanos));
     }
 
-    private void end() {
+    private void endExecution() {
         receivedNanos = serviceNanos;
         slotIndexes = new BitSet();
         onEnd.accept(new ExecutionTime(serviceNanos, 0, 0));

@@ -308,7 +308,7 @@ class RolloutOutcomeTest {
     }
 
     @Test
-    void errorsOfAnUndoneVersionExcuseNoOther() {
+    void errorsOfAnUndoneVersionExemptNoOther() {
         fixture.startModel(4, 3, 2, 50);
         fixture.startRollout("b");
         fixture.waitForPhase("complete");

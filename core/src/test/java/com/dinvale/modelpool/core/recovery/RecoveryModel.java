@@ -531,7 +531,7 @@ final class RecoveryModel {
                 .toList();
         int ordinal = proposal.promise().ordinal();
         return new WitnessRecovery(phase, proposal.promise().createMessage(), 0)
-                .advance(new WitnessRecovery.Observation(
+                .advanceRecovery(new WitnessRecovery.Observation(
                         "c0",
                         statuses,
                         () -> log.state,

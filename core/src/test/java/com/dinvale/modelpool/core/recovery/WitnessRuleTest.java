@@ -136,7 +136,7 @@ class WitnessRuleTest {
                                 .setPromise(proposal)
                                 .build()));
         return new WitnessRecovery(WitnessRecovery.Phase.DELAYING, proposal, 0)
-                .advance(new WitnessRecovery.Observation(
+                .advanceRecovery(new WitnessRecovery.Observation(
                         "c0",
                         statuses,
                         state::build,

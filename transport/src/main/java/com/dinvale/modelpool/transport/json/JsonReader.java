@@ -318,7 +318,7 @@ public final class JsonReader extends JsonWindow {
      * Consumes the rest of the current array, but checks only its brackets, strings and keys. The caller must read
      * the array again, or accept that it may not be JSON.
      */
-    public void skimArray() {
+    public void skipArrayUnvalidated() {
         for (int outerDepth = depth - 1; depth > outerDepth; ) {
             position = findStructuralByte(position);
             byte next = bytes[position];
@@ -327,7 +327,7 @@ public final class JsonReader extends JsonWindow {
             } else if (next == ']') {
                 findElement();
             } else if (next == '{') {
-                skimObject();
+                skipObjectUnvalidated();
             } else if (position < limit) {
                 skipValue();
             } else if (skipWhitespace() == 0) {
@@ -336,12 +336,12 @@ public final class JsonReader extends JsonWindow {
         }
     }
 
-    private void skimObject() {
+    private void skipObjectUnvalidated() {
         startObject();
         while (readKey() != null) {
             if (peekKind() == Kind.ARRAY) {
                 startArray();
-                skimArray();
+                skipArrayUnvalidated();
             } else {
                 skipValue();
             }

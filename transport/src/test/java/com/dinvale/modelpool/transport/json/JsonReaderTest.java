@@ -182,7 +182,7 @@ class JsonReaderTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"UTF-8", "UTF-16"})
-    void anotherReaderReadsAnArrayThatWasSkimmed(String charset) {
+    void anotherReaderReadsAnArrayThatWasSkippedUnvalidated(String charset) {
         for (int iteration = 0; iteration < 500; iteration++) {
             String array = "[" + createText() + "]";
             byte[] text = ("[[" + createText() + "]," + array + "]").getBytes(Charset.forName(charset));
@@ -192,7 +192,7 @@ class JsonReaderTest {
             while (first.findElement()) {
                 offset = first.getOffset();
                 first.startArray();
-                first.skimArray();
+                first.skipArrayUnvalidated();
             }
             assertThat(first.isAtEnd()).isTrue();
 

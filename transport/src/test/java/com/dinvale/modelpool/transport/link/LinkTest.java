@@ -147,11 +147,11 @@ class LinkTest {
     @Test
     void tlsAcceptsOnlyTheExpectedRoleFromTheSameAuthority() throws Exception {
         Address address = listen(issue("authority", NodeRole.WORKER, "server"));
-        for (Security intruder : List.of(
+        for (Security untrusted : List.of(
                 Security.LOOPBACK,
                 issue("authority", NodeRole.MONITOR, "monitor"),
                 issue("other", NodeRole.GATEWAY, "foreign"))) {
-            dial(intruder, address).closed.get();
+            dial(untrusted, address).closed.get();
             assertThat(server.opened).isNotDone();
         }
         Link<GatewayMessage> link = dial(issue("authority", NodeRole.GATEWAY, "client"), address)

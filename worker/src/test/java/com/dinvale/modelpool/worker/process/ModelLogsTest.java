@@ -25,15 +25,15 @@ class ModelLogsTest {
     void floodOfOneModelDropsOnlyItsOwnOldestLines() {
         logs.addLine("quiet", "", 1, "started");
         for (int index = 0; index < 10_000; index++) {
-            logs.addLine("loud", "", 2, "line " + index);
+            logs.addLine("verbose", "", 2, "line " + index);
         }
 
         assertThat(readLines("quiet", 0).getLinesList()).map(LogLine::getText).containsExactly("started");
-        LogReply loud = readLines("loud", 0);
-        assertThat(loud.getTruncated()).isTrue();
-        assertThat(loud.getSerializedSize()).isLessThan(ModelLogs.MAX_MODEL_BYTES);
-        LogReply next =
-                readLines("loud", loud.getLines(loud.getLinesCount() - 2).getUnixMicros());
+        LogReply verbose = readLines("verbose", 0);
+        assertThat(verbose.getTruncated()).isTrue();
+        assertThat(verbose.getSerializedSize()).isLessThan(ModelLogs.MAX_MODEL_BYTES);
+        LogReply next = readLines(
+                "verbose", verbose.getLines(verbose.getLinesCount() - 2).getUnixMicros());
         assertThat(next.getLinesList()).map(LogLine::getText).containsExactly("line 9999");
         assertThat(next.getTruncated()).isFalse();
     }

@@ -17,12 +17,6 @@ public final class Backoffs<K> {
         return backoff != null && backoff.delayNanos() > 0 && !isExpired(backoff, nowNanos);
     }
 
-    /** Returns whether the failures have gone on for so long that the delay is at its limit. */
-    boolean hasMaxDelay(K key) {
-        Backoff backoff = backoffs.get(key);
-        return backoff != null && backoff.delayNanos() == LOADS.maxBackoffNanos();
-    }
-
     public boolean isDelayed(K key, long nowNanos) {
         Backoff backoff = backoffs.get(key);
         return backoff != null && nowNanos - backoff.retryNanos() < 0;

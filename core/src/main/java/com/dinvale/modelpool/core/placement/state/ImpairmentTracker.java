@@ -288,10 +288,10 @@ public final class ImpairmentTracker {
     }
 
     private boolean isObsolete(WorkerState worker, Examination examination) {
-        boolean mayRelapse = examination.probationNanos > 0
+        boolean wasRecentlyImpaired = examination.probationNanos > 0
                 && state.getNanos() - examination.changedNanos < THRESHOLDS.maxProbationNanos();
         return !Objects.equals(findWorker(worker.getId()), worker)
-                || !(mayRelapse || isSuspected(worker, examination) || sample.contains(worker));
+                || !(wasRecentlyImpaired || isSuspected(worker, examination) || sample.contains(worker));
     }
 
     private Examination getExamination(WorkerState worker) {

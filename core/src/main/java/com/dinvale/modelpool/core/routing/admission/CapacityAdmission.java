@@ -101,7 +101,7 @@ public final class CapacityAdmission {
         String excess = occupancy.describeExcess(model.isCritical(), rank.overtakes);
         if (excess != null) {
             rank.recordContention(false);
-            return refuse(excess);
+            return createRefusal(excess);
         }
         if (!replicas.hasReplica(criteria.digest)) {
             return checkLoad(criteria.digest, remainingNanos, nowNanos);
@@ -112,7 +112,7 @@ public final class CapacityAdmission {
                 || (executionNanos > remainingNanos
                         && !claimMeasurement(nowNanos)
                         && !(idle && probeBudget.tryWithdraw(nowNanos)))) {
-            return refuse("needs " + formatMillis(executionNanos) + " per request, but the deadline leaves "
+            return createRefusal("needs " + formatMillis(executionNanos) + " per request, but the deadline leaves "
                     + formatMillis(remainingNanos));
         }
         if (criteria.isExclusiveOnly()) {
@@ -153,7 +153,7 @@ public final class CapacityAdmission {
         if (shed || (!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * waitShare))) {
             rank.recordContention(false);
             lastRefusalNanos = nowNanos;
-            return refuse("has " + replicas.countReplicas(queueDigest)
+            return createRefusal("has " + replicas.countReplicas(queueDigest)
                     + " ready replicas, all busy; the expected wait is " + formatMillis(waitNanos));
         }
         return null;
@@ -197,7 +197,8 @@ public final class CapacityAdmission {
                     callCount * model.responseTime.getMeanNanos() / Math.max(1, replicas.countInFlight(queueDigest)));
         }
         return stretchWait(waitNanos, rank) > (long) ((double) slackNanos * getMaxWaitShare(nowNanos))
-                ? refuse("has " + replicas.countReplicas(queueDigest) + " ready replicas, whose workers lack CPU time")
+                ? createRefusal(
+                        "has " + replicas.countReplicas(queueDigest) + " ready replicas, whose workers lack CPU time")
                 : null;
     }
 
@@ -371,17 +372,17 @@ public final class CapacityAdmission {
         ModelPolicy policy = model.getPolicy();
         String activeDigest = policy.getActiveDigest();
         if (activeDigest.isEmpty()) {
-            return refuse("has no approved digest");
+            return createRefusal("has no approved digest");
         }
         String refusalReason = digest.isEmpty() ? null : model.getRoles().findLoadRefusalReason(digest);
         if (refusalReason != null) {
-            return refuse("has no replica of " + digest + "; " + refusalReason);
+            return createRefusal("has no replica of " + digest + "; " + refusalReason);
         }
         if (policy.hasMaxReplicas() && policy.getMaxReplicas() == 0) {
-            return refuse("has max_replicas 0");
+            return createRefusal("has max_replicas 0");
         }
         if (model.isCritical() && !loads.isLoading()) {
-            return refuse("has no ready replica");
+            return createRefusal("has no ready replica");
         }
         // Other models' loads, which may have started a process, say nothing about one into a shared process.
         long loadNanos =
@@ -405,7 +406,7 @@ public final class CapacityAdmission {
         return refusals.createOverload(Reason.MODEL_LOADING, "has no ready replica; " + cause, retryAfterNanos);
     }
 
-    private Failure refuse(String detail) {
+    private Failure createRefusal(String detail) {
         return refusals.createOverload(Reason.NO_CAPACITY, detail, model.getExecutionNanos());
     }
 

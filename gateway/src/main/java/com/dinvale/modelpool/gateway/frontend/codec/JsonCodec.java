@@ -326,7 +326,7 @@ public final class JsonCodec extends RequestCodec {
                 case "datatype" -> input.dataType = DataType.parseName(readText(reader, key));
                 case "shape" -> input.shape = readShape(reader);
                 case "parameters" -> parameters = readParameters(reader, Scope.INPUT, input, parameters);
-                case "data" -> skimData(reader, input);
+                case "data" -> locateData(reader, input);
                 default -> reader.skipValue();
             }
         }
@@ -345,7 +345,7 @@ public final class JsonCodec extends RequestCodec {
         return shape;
     }
 
-    private static void skimData(JsonReader reader, Input input) {
+    private static void locateData(JsonReader reader, Input input) {
         input.dataOffset = reader.getOffset();
         input.textIndex = -1;
         startArray(reader, "data");
@@ -361,7 +361,7 @@ public final class JsonCodec extends RequestCodec {
                 return;
             }
         }
-        reader.skimArray();
+        reader.skipArrayUnvalidated();
     }
 
     private void readRequestedOutput(JsonReader reader) {
