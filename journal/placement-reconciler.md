@@ -49,6 +49,9 @@ The code did not shrink: 1,933 lines became about 2,750, which include the sprea
   critical replica first, in both versions; I did not find out why 0.4.0 left a few more of them with room. No cost keeps room for a
   failover. Standby replicas do not either, because a pinned replica evicts them.
 
+A later run of the same benchmark, with the planner of release 0.5.0, no longer showed the second load. At 3,999 workers, the reserve was restored after
+3.60 s at 30% and at 60%, and after 3.90 s at 95%, with 540 replicas preempted. Which change caused that was not traced.
+
 ## Cost of a round
 
 Every round visited every model about five times, and every revision sorted them all. `OrderedModels` now keeps the order, and the set of
