@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One dispatch on a worker. Its gateway gets exactly one reply, from {@link #refuse} or {@link #complete}. */
+/** One dispatch on a worker. Its gateway gets exactly one reply, from {@link #refuseAttempt} or {@link #complete}. */
 abstract class Attempt<P> {
     final Dispatch dispatch;
     final P input;
