@@ -118,13 +118,13 @@ final class TenantRun {
         /** The slot time of its requests, as a multiple of the model's. */
         int costFactor = 1;
 
+        boolean stopped;
         String lastRefusal = "";
         int fallbackCount;
 
         private final double rate;
         private final Supplier<Caller> callers;
         private final List<Request> requests = new ArrayList<>();
-        private boolean stopped;
 
         private Source(double rate, Supplier<Caller> callers) {
             this.rate = rate;

@@ -152,6 +152,50 @@ class TenantSharesTest {
         assertThat(others.getLossRatio(5, 15)).isLessThan(priority == Priority.CRITICAL ? 0.06 : 0.001);
     }
 
+    private static double measureTotalLoss(Pool pool, Supplier<Caller> largeCallers, Supplier<Caller> smallCallers) {
+        TenantRun run = new TenantRun(pool, 1);
+        Source large = run.addSource(14, largeCallers);
+        Source small = run.addSource(5, smallCallers);
+        finishAfter(run, 300);
+        return (14 * large.getLossRatio(0, 300) + 5 * small.getLossRatio(0, 300)) / 19;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STANDARD, 1", "STANDARD, 3", "STANDARD, 8", "CRITICAL, 8"})
+    void tenantsWithinASmallQuotaAreRefusedAsRarelyAsWithoutTenants(Priority priority, int gatewayCount) {
+        Pool pool = new Pool(priority, gatewayCount, 2, 20, 1000, 25);
+        double anonymousLoss = measureTotalLoss(pool, () -> Caller.ANONYMOUS, () -> Caller.ANONYMOUS);
+
+        // The two runs draw different arrivals.
+        assertThat(measureTotalLoss(pool, useOwnKey("large"), useOwnKey("small")))
+                .isLessThan(anonymousLoss + 0.01);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STANDARD, 3", "STANDARD, 8", "CRITICAL, 3", "CRITICAL, 8"})
+    void smallTenantKeepsItsShareOfASmallQuotaDuringAFlood(Priority priority, int gatewayCount) {
+        TenantRun run = new TenantRun(new Pool(priority, gatewayCount, 2, 20, 1000, 25), 1);
+        Source small = run.addSource(5, useOwnKey("small"));
+        run.addSource(52, useOwnKey("flood"));
+        finishAfter(run, 300);
+
+        assertThat(small.getLossRatio(2, 300)).isLessThanOrEqualTo(0.001);
+        assertThat(run.getGoodput(2, 300)).isGreaterThan(0.97 * 25);
+    }
+
+    @Test
+    void reserveEndsAfterAFlood() {
+        TenantRun run = new TenantRun(new Pool(Priority.STANDARD, 3, 2, 20, 1000, 25), 1);
+        run.addSource(5, useOwnKey("small"));
+        Source large = run.addSource(14, useOwnKey("large"));
+        Source flood = run.addSource(1000, useOwnKey("large"));
+        run.runFor(10);
+        flood.stopped = true;
+        finishAfter(run, 100);
+
+        assertThat(large.getLossRatio(25, 110)).isLessThan(0.025);
+    }
+
     @Test
     void tenantWithATinyWeightDoesNotHideAFlood() {
         TenantRun run = new TenantRun(

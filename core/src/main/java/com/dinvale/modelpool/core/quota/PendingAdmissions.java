@@ -67,6 +67,14 @@ final class PendingAdmissions {
         return requestedWaiterCount;
     }
 
+    /** Returns the smallest reserve that a waiter must leave, or 0 without waiters. */
+    double getMinReserveFraction() {
+        return waiters.stream()
+                .mapToDouble(waiter -> waiter.callback().getReserveFraction())
+                .min()
+                .orElse(0);
+    }
+
     /** Grants waiters in order, while {@code tokenSource} yields tokens. */
     void grantWaiters(BooleanSupplier tokenSource) {
         while (!waiters.isEmpty() && tokenSource.getAsBoolean()) {

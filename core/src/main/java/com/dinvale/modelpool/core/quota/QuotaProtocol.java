@@ -237,7 +237,8 @@ final class QuotaProtocol {
         pending.grantWaiters(() -> share.bucket.takeTokens(1, nowNanos) == 1);
         pending.denyWaiters(nowNanos);
         if (loan != null && nowNanos >= loan.borrower.getRequestDueNanos(pending.needsTokens())) {
-            loan.borrower.sendRequest(pending.markRequested(), pending.takeDebt(), nowNanos);
+            loan.borrower.sendRequest(
+                    pending.markRequested(), pending.getMinReserveFraction(), pending.takeDebt(), nowNanos);
         }
         servePending(nowNanos);
     }

@@ -128,7 +128,9 @@ final class ShareAggregate {
     void grantTokens(PeerSession peer, TokenRequest request, long nowNanos) {
         Account account = accounts.computeIfAbsent(peer, _ -> new Account());
         account.deferredRequest = null;
-        if (request.getWaitingCount() + request.getDebtCount() > Math.max(0, bucket.getTokens(nowNanos))) {
+        double waitingReserve = request.getWaitingReserveFraction();
+        if (request.getWaitingCount() + request.getDebtCount()
+                > Math.max(0, bucket.getSpareTokens(waitingReserve, nowNanos))) {
             collectShares(true, nowNanos);
             if (collecting) {
                 account.deferredRequest = request;
@@ -140,13 +142,10 @@ final class ShareAggregate {
             return;
         }
         int requestedCount = request.getWaitingCount() + request.getPrefetchCount();
-        int grantedCount = bucket.takeTokens(requestedCount, nowNanos);
+        int grantedCount = bucket.takeSpareTokens(requestedCount, waitingReserve, nowNanos);
         boolean refused = grantedCount < requestedCount;
-        int spareCount = Math.clamp(
-                (long) bucket.getSpareTokens(request.getReserveFraction(), nowNanos),
-                0,
-                Math.max(0, request.getSpareCount()));
-        grantedCount += bucket.takeTokens(spareCount, nowNanos);
+        int spareCount = bucket.takeSpareTokens(request.getSpareCount(), request.getReserveFraction(), nowNanos);
+        grantedCount += spareCount;
         double fillFraction = bucket.getFillFraction(nowNanos);
         if (spareCount < request.getSpareCount()) {
             collectShares(true, nowNanos);

@@ -69,7 +69,13 @@ final class TokenBorrower {
 
     /** Whether the aggregator has just had little more than the reserve. */
     boolean isReserveReached(double reserveFraction, long nowNanos) {
-        return hasCurrentFill(nowNanos) && reserveFraction > fillFraction * RESERVE_TOLERANCE;
+        if (hasCurrentFill(nowNanos)) {
+            return reserveFraction > fillFraction * RESERVE_TOLERANCE;
+        }
+        // A critical request cannot wait for the aggregator, whose bucket has filled at most at the quota's rate.
+        return share.isCritical()
+                && reserveFraction
+                        > fillFraction + (double) (nowNanos - fillExpiryNanos) / (double) share.getRefillNanos();
     }
 
     /** An aggregator that does not answer has no more tokens than at its last reply. */
@@ -133,7 +139,7 @@ final class TokenBorrower {
     }
 
     /** Without demand, only reports the granted tokens as spent or returns them, which needs no reply. */
-    void sendRequest(int waitingCount, int debtCount, long nowNanos) {
+    void sendRequest(int waitingCount, double waitingReserveFraction, int debtCount, long nowNanos) {
         TokenRequest.Builder request = TokenRequest.newBuilder();
         fillFraction = hasCurrentFill(nowNanos) ? fillFraction : 1;
         if (prefetchDemandCount + spareDemandCount == 0 || nowNanos >= tokenExpiryNanos) {
@@ -146,6 +152,7 @@ final class TokenBorrower {
         // Prefetched tokens must last from this request until the reply to the next.
         request.setRequestId(requestId)
                 .setWaitingCount(waitingCount)
+                .setWaitingReserveFraction(waitingReserveFraction)
                 .setDebtCount(debtCount)
                 .setHeldCount(tokenCount)
                 .setPrefetchCount(Math.max(0, 2 * prefetchDemandCount - tokenCount));

@@ -60,7 +60,12 @@ final class TokenBucket {
 
     /** Takes up to {@code count} whole tokens, and returns how many it took. */
     int takeTokens(int count, long nowNanos) {
-        int takenCount = Math.clamp((long) (getTokens(nowNanos) + EPSILON), 0, Math.max(0, count));
+        return takeSpareTokens(count, 0, nowNanos);
+    }
+
+    /** As {@link #takeTokens}, but leaves the reserve of {@link #getSpareTokens}. */
+    int takeSpareTokens(int count, double reserveFraction, long nowNanos) {
+        int takenCount = Math.clamp((long) getSpareTokens(reserveFraction, nowNanos), 0, Math.max(0, count));
         tokens -= takenCount;
         return takenCount;
     }

@@ -39,6 +39,7 @@ final class ModelTenants {
     private final Consumer<ModelTenants> contentionListener;
     private final Map<TenantLoad.Id, TenantLoad> loads = new LinkedHashMap<>();
     private final Counts[] countsByRank = new Counts[RequestRank.COUNT];
+    private final QuotaRefusals quotaRefusals = new QuotaRefusals();
 
     /** Of the interactive and of the bulk requests. */
     private final double[] fairShares = new double[2];
@@ -70,14 +71,17 @@ final class ModelTenants {
 
     private void advanceTime() {
         long nowNanos = scheduler.getNanos();
+        double elapsedWindows = (double) (nowNanos - updatedNanos) / (double) windowNanos;
         // After so many windows every count is negligible, and a larger exponent could overflow.
-        unit *= Math.exp(Math.min(32, (double) (nowNanos - updatedNanos) / (double) windowNanos));
+        unit *= Math.exp(Math.min(32, elapsedWindows));
+        quotaRefusals.decayCounts(elapsedWindows);
         updatedNanos = nowNanos;
     }
 
     /** Counts a request as offered. {@code meanCostNanos} is the slot time of the model's mean request, or 0. */
-    RequestRank rankRequest(ModelPolicy model, long meanCostNanos, Caller caller) {
+    RequestRank rankRequest(ModelPolicy model, long meanCostNanos, Caller caller, int gatewayCount) {
         advanceTime();
+        quotaRefusals.limitCount(model.getQuotaBurst());
         double requestNanos = Math.max(1e9 / model.getQuotaRate(), (double) meanCostNanos / 4);
         windowNanos = Math.clamp(
                 (long) (THRESHOLDS.windowRequestCount() * requestNanos),
@@ -99,7 +103,7 @@ final class ModelTenants {
         detectSurge(load, Math.min(reached, offered / 2));
         double shareUse = Math.min(1, (load.offered + amount) / reached);
         int rank = offset + (shareUse < 1 ? WITHIN_SHARE : load.admitted + amount < reached ? BEHIND : AT_SHARE);
-        double reserveFraction = computeReserve(model, load, rank, shareUse);
+        double reserveFraction = computeReserve(model, load, rank, shareUse, gatewayCount);
 
         double admitted = Math.max(unit, sumAdmitted(MIN_VALUE, BULK_OFFSET));
         // The requests of a tenant that is alone may have had another rank, while it had no counts.
@@ -155,7 +159,7 @@ final class ModelTenants {
      * Returns the part of the bucket that a request leaves to the lower ranks: what they have asked for within a window.
      * Requests within their share leave some too, so that the largest of them yield first if the quota shrinks.
      */
-    private double computeReserve(ModelPolicy model, TenantLoad load, int rank, double shareUse) {
+    private double computeReserve(ModelPolicy model, TenantLoad load, int rank, double shareUse, int gatewayCount) {
         double burst = model.getQuotaBurst();
         double maxFraction = THRESHOLDS.maxReserveFraction();
         if (isAlone(load)) {
@@ -177,12 +181,25 @@ final class ModelTenants {
             default -> 1;
         };
         if (!load.id.bulk()) {
-            return position * Math.min(maxFraction, precedingTokens / burst);
+            double tokens = Math.min(precedingTokens, computeReserveLimit(gatewayCount));
+            return position * Math.min(maxFraction, tokens / burst);
         }
         double interactiveTokens = THRESHOLDS.minReserveTokens() + sumOffered(WITHIN_SHARE, AT_SHARE) / unit;
         double step = (1 - maxFraction) / 4;
         return Math.min(maxFraction + step, interactiveTokens / burst)
                 + position * Math.min(step, precedingTokens / burst);
+    }
+
+    /**
+     * Within the quota, a reserve only causes refusals. So without refusals, it is limited to the tokens that the lower ranks
+     * need while the gateways react to a flood, and it is 0 if those are few.
+     */
+    private double computeReserveLimit(int gatewayCount) {
+        double noiseTokens = THRESHOLDS.minReserveTokens();
+        double windowTokens =
+                (sumOffered(WITHIN_SHARE, BEHIND) / unit - noiseTokens) * (isReporting() ? 1 : gatewayCount);
+        double reactionTokens = windowTokens * (double) THRESHOLDS.reactionNanos() / (double) windowNanos;
+        return quotaRefusals.getReserveTokens() + Math.max(0, reactionTokens - noiseTokens);
     }
 
     private double sumOffered(int firstRank, int lastRank) {
@@ -295,6 +312,7 @@ final class ModelTenants {
         } else if (unreported < unit / 2) {
             return null;
         }
+        report.setQuotaRefusals((float) quotaRefusals.takeUnreportedCount());
         for (Counts counts : countsByRank) {
             report.addOfferedByRank((float) (counts.unreportedOffered / unit))
                     .addAdmittedByRank((float) (counts.unreportedAdmitted / unit));
@@ -329,6 +347,7 @@ final class ModelTenants {
             countsByRank[rankIndex].offered += unit * report.getOfferedByRank(rankIndex);
             countsByRank[rankIndex].admitted += unit * report.getAdmittedByRank(rankIndex);
         }
+        quotaRefusals.addReportedCount(report.getQuotaRefusals());
         for (TenantCounts counts : report.getTenantsList()) {
             TenantLoad.Id id = new TenantLoad.Id(counts.getName(), counts.getBulk(), counts.getUnknown());
             TenantLoad load = loads.get(id);
@@ -386,6 +405,9 @@ final class ModelTenants {
         public void recordContention(boolean quota) {
             long nowNanos = scheduler.getNanos();
             quotaRefusalNanos = quota ? nowNanos : quotaRefusalNanos;
+            if (quota && !load.id.bulk()) {
+                quotaRefusals.recordRefusal();
+            }
             // Thousands of models with little traffic wait for a slot now and then, and no tenant is the cause.
             if (quota || load.offered > THRESHOLDS.minReserveTokens() * unit) {
                 startReporting();

@@ -64,7 +64,8 @@ public final class TenantShares {
         if (tenants == null && caller.tenant().isEmpty() && !caller.bulk()) {
             return RequestRank.DEFAULT;
         }
-        return (tenants == null ? addModel(model.getName()) : tenants).rankRequest(model, meanCostNanos, caller);
+        return (tenants == null ? addModel(model.getName()) : tenants)
+                .rankRequest(model, meanCostNanos, caller, gatewayCount);
     }
 
     /** Returns the tenant's quota over all models; null if it has none. */

@@ -13,6 +13,10 @@ package com.dinvale.modelpool.core.tenant;
  * @param dominantFraction a tenant that offers this part of the requests yields even before any is refused
  * @param minReserveTokens covers the first requests of a tenant that has not been active
  * @param maxReserveFraction the rest of a bucket keeps the tokens that accrue between a yielding tenant's requests
+ * @param reactionNanos the time in which all gateways learn of a first refusal, and their reserves take effect
+ * @param refusalWindowCount the time constant, in windows, with which the count of refusals decays
+ * @param noiseRefusalCount Poisson traffic within a small quota has this many refusals in a row
+ * @param refusalsPerReserveToken a reserve causes refusals itself, which must not sustain it within the quota
  * @param maxModelTenants bounds the counts of one model
  * @param maxGatewayTenants beyond so many counts of all models, a model has at most {@code maxReportedTenants}
  */
@@ -27,6 +31,10 @@ record TenantThresholds(
         double dominantFraction,
         double minReserveTokens,
         double maxReserveFraction,
+        long reactionNanos,
+        double refusalWindowCount,
+        double noiseRefusalCount,
+        double refusalsPerReserveToken,
         int maxModelTenants,
         int maxGatewayTenants,
         int maxReportedTenants) {
@@ -41,6 +49,10 @@ record TenantThresholds(
             /* dominantFraction= */ 0.25,
             /* minReserveTokens= */ 4,
             /* maxReserveFraction= */ 0.6,
+            /* reactionNanos= */ 200_000_000L,
+            /* refusalWindowCount= */ 4,
+            /* noiseRefusalCount= */ 4,
+            /* refusalsPerReserveToken= */ 3,
             /* maxModelTenants= */ 16_384,
             /* maxGatewayTenants= */ 65_536,
             /* maxReportedTenants= */ 128);
