@@ -3,6 +3,8 @@ package com.dinvale.modelpool.api.pool;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.api.proto.VersionProgress;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -47,14 +49,79 @@ public final class ModelVersions {
         }
     }
 
-    /** Returns the approved digest that {@code version} names, and otherwise {@code version} in lower case, which may be empty. */
+    /**
+     * Returns the approved digest that {@code version} names, and otherwise {@code version} in lower case. The result is empty if
+     * {@code version} is empty, or is a label whose requests follow a rollout like those that name no version.
+     */
     public static String resolveVersion(ModelPolicy model, String version) {
         if (version.isEmpty()) {
             return version;
         }
-        String labelled = model.getVersionLabelsOrDefault(version, "");
-        String digest = labelled.isEmpty() ? findByPrefix(version, ModelSchema.listDigests(model)) : labelled;
+        if (model.containsVersionLabels(version)) {
+            return resolveLabel(model, version);
+        }
+        String digest = findByPrefix(version, ModelSchema.listDigests(model));
         return digest == null ? version.toLowerCase(Locale.ROOT) : digest;
+    }
+
+    private static String resolveLabel(ModelPolicy model, String label) {
+        String digest = model.getVersionLabelsOrThrow(label);
+        String formerDigest = model.getFormerDigestsByLabelOrDefault(label, "");
+        if (!formerDigest.equals(getSettledDigest(model)) || digest.equals(model.getCanaryDigest())) {
+            return digest;
+        }
+        String activeDigest = model.getActiveDigest();
+        boolean thirdDigestServes =
+                model.getCanaryPercent() > 0 || !(activeDigest.equals(digest) || activeDigest.equals(formerDigest));
+        if (!thirdDigestServes) {
+            return "";
+        }
+        // From this stage on, the former digest loses its replicas.
+        boolean rolling = model.getRollout().getActive().getStage() == VersionProgress.Stage.ROLLING;
+        return rolling && activeDigest.equals(digest) ? digest : formerDigest;
+    }
+
+    /** Returns the digest that serves if the rollout goes no further. */
+    private static String getSettledDigest(ModelPolicy model) {
+        RolloutRecord record = model.getRollout();
+        return record.hasStable() && record.getActive().getStage() != VersionProgress.Stage.COMPLETE
+                ? record.getStable().getDigest()
+                : model.getActiveDigest();
+    }
+
+    /** Returns the labels that {@code after} has lost with their revoked digest, and whose former digest serves in its place. */
+    public static Map<String, String> findReturningLabels(ModelPolicy before, ModelPolicy after) {
+        Map<String, String> labels = new TreeMap<>();
+        List<String> approved = ModelSchema.listDigests(after);
+        before.getFormerDigestsByLabelMap().forEach((label, formerDigest) -> {
+            if (!after.containsVersionLabels(label)
+                    && !approved.contains(before.getVersionLabelsOrDefault(label, ""))
+                    && formerDigest.equals(after.getActiveDigest())) {
+                labels.put(label, formerDigest);
+            }
+        });
+        return labels;
+    }
+
+    /** Returns {@code former_digests_by_label} for the change from {@code before} to {@code after}. */
+    public static Map<String, String> deriveFormerDigests(ModelPolicy before, ModelPolicy after) {
+        Map<String, String> formerDigests = new TreeMap<>();
+        String settledDigest = getSettledDigest(before);
+        boolean activated = !after.getActiveDigest().equals(before.getActiveDigest());
+        after.getVersionLabelsMap().forEach((label, digest) -> {
+            String previousDigest = before.getVersionLabelsOrDefault(label, "");
+            String formerDigest = before.getFormerDigestsByLabelOrDefault(label, "");
+            if (digest.equals(previousDigest)) {
+                formerDigests.put(label, formerDigest);
+            } else if (activated
+                    && digest.equals(after.getActiveDigest())
+                    && !digest.equals(settledDigest)
+                    && (previousDigest.equals(settledDigest) || formerDigest.equals(settledDigest))) {
+                formerDigests.put(label, settledDigest);
+            }
+        });
+        formerDigests.values().retainAll(ModelSchema.listDigests(after));
+        return formerDigests;
     }
 
     public static boolean isDigestPrefix(String text) {

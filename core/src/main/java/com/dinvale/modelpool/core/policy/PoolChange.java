@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.pool.Environments;
 import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.pool.ModelVersions;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.pool.TenantSchema;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
@@ -202,6 +203,11 @@ public record PoolChange(
         ModelPolicy before = current.findModel(model.getName());
         if (before != null) {
             resolved.setRevision(before.getRevision());
+            // Only a model from a backup has entries of its own.
+            if (model.getFormerDigestsByLabelCount() == 0) {
+                resolved.putAllFormerDigestsByLabel(ModelVersions.deriveFormerDigests(before, model))
+                        .putAllVersionLabels(ModelVersions.findReturningLabels(before, model));
+            }
             if (before.getMemoryDerived()
                     && model.getMemoryDerived()
                     && before.getActiveDigest().equals(model.getActiveDigest())

@@ -35,6 +35,9 @@ final class RolloutFixture {
     /** Requests per second that name no version. */
     double rate;
 
+    /** What the requests of {@link #rate} name instead, if it is not empty. */
+    String requestedVersion = "";
+
     RolloutFixture(long seed) {
         pool = new SimulatedPool(seed);
         pool.loadNanos = 1_000_000_000;
@@ -42,7 +45,9 @@ final class RolloutFixture {
         pool.signaturesByDigest.put(FIRST, SIGNATURE);
         pool.scheduler.scheduleRepeating(TICK_NANOS, () -> {
             if (pool.random.nextDouble() < rate * TICK_NANOS / 1e9) {
-                pool.gateways.get(pool.random.nextInt(pool.gateways.size())).sendRequest(MODEL, replies::add);
+                pool.gateways
+                        .get(pool.random.nextInt(pool.gateways.size()))
+                        .sendRequest(MODEL, requestedVersion, replies::add);
             }
         });
     }
@@ -112,11 +117,18 @@ final class RolloutFixture {
 
     /** Commits an edit of the model as the admin API does. */
     void editModel(String summary, UnaryOperator<ModelPolicy.Builder> edit) {
-        ModelPolicy.Builder model = edit.apply(getPolicy().toBuilder());
+        ModelPolicy.Builder model = edit.apply(getPolicy().toBuilder().clearFormerDigestsByLabel());
         if (model.getCanaryDigest().equals(model.getActiveDigest())
                 || !ModelSchema.listDigests(model.build()).contains(model.getCanaryDigest())) {
             model.clearCanaryDigest().clearCanaryPercent();
         }
+        // As the parser of a pool file does.
+        List<String> digests = ModelSchema.listDigests(model.build());
+        Map.copyOf(model.getVersionLabelsMap()).forEach((label, digest) -> {
+            if (!digests.contains(digest)) {
+                model.removeVersionLabels(label);
+            }
+        });
         List<ModelPolicy> resolved = new PoolChange(List.of(model.build()), OptionalLong.empty(), false, true)
                 .resolveModels(
                         pool.policy,
@@ -133,6 +145,13 @@ final class RolloutFixture {
 
     void startRollout(String digest) {
         editModel("rollout start", model -> approveDigest(model, digest).setActiveDigest(digest));
+    }
+
+    /** As {@code deploy --label}. */
+    void startRollout(String digest, String label) {
+        editModel(
+                "deploy",
+                model -> approveDigest(model, digest).setActiveDigest(digest).putVersionLabels(label, digest));
     }
 
     void holdCanary(String digest, double percent) {

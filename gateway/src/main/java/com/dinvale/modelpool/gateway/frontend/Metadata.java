@@ -52,7 +52,8 @@ final class Metadata {
         if (model == null) {
             return Failure.createInvalid(Reason.UNKNOWN_MODEL, "the pool has no model '" + name + "'");
         }
-        return version.isEmpty() || policy.findApproval(name, ModelVersions.resolveVersion(model, version)) != null
+        String digest = ModelVersions.resolveVersion(model, version);
+        return digest.isEmpty() || policy.findApproval(name, digest) != null
                 ? null
                 : Failure.createInvalid(
                         Reason.UNKNOWN_MODEL,
@@ -82,7 +83,7 @@ final class Metadata {
         });
     }
 
-    /** Returns the digest that {@code version} names; empty for an empty one. */
+    /** Returns the digest that {@code version} names; empty if the request follows the model's rollout. */
     static String resolveVersion(FrontendState state, String name, String version) {
         ModelPolicy model = version.isEmpty() ? null : state.backend.getPolicy().findModel(name);
         return model == null ? version : ModelVersions.resolveVersion(model, version);
