@@ -116,7 +116,12 @@ public abstract class EditCommand extends ChangeCommand {
         String path = "/v1/pool/models/" + encodeUriPart(name);
         AdminReply reply = client.sendRequest("GET", path, null);
         if (reply.status() == 404 && initial != null) {
-            return sendChange(client, path, ModelEntry.formatJson(edit.apply(initial)), OptionalLong.of(0), options);
+            return sendChange(
+                    client,
+                    path,
+                    ModelEntry.formatJson(dropInvalidCanary(edit.apply(initial))),
+                    OptionalLong.of(0),
+                    options);
         }
         if (reply.status() == 404) {
             // During a rolling upgrade, a leader of 0.4.0 has the model, but not the path.

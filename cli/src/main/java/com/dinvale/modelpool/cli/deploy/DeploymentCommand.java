@@ -84,6 +84,7 @@ abstract class DeploymentCommand extends EditCommand {
 
     final Workspace workspace = new Workspace();
     private final Map<Path, String> environmentDigestsByFile = new ConcurrentHashMap<>();
+    private final Map<String, ModelPolicy> editedModelsByName = new ConcurrentHashMap<>();
 
     /** A version in the store. {@code environment} is empty for none. */
     private record PushedVersion(
@@ -116,7 +117,8 @@ abstract class DeploymentCommand extends EditCommand {
         long startNanos = System.nanoTime();
         String name = deployment.name();
         String runtime = deployment.versions().getFirst().format().getRuntime();
-        report.put("model", name).put("runtime", runtime).putPOJO("notes", deployment.notes());
+        report.put("model", name).put("runtime", runtime);
+        deployment.notes().forEach(report.putArray("notes")::add);
         deployment.notes().forEach(note -> printProgress(name, note));
         ModelPolicy current = Objects.requireNonNullElseGet(findModel(client, name), () -> createModel(name));
         String environmentDigest = runtime.equals("python") ? selectEnvironment(store, deployment, current) : "";
@@ -128,6 +130,7 @@ abstract class DeploymentCommand extends EditCommand {
         JsonNode change = editOrCreateModel(client, createModel(name), "deploy " + name, reapprove, model -> {
             ModelPolicy edited =
                     applySettings(applyVersions(client, model, versions).setRuntime(runtime), deployment);
+            editedModelsByName.put(name, edited);
             report.putPOJO("labels", ModelVersions.listLabels(edited, digest));
             report.put("rate", edited.getQuotaRate());
             return edited;
@@ -148,6 +151,12 @@ abstract class DeploymentCommand extends EditCommand {
                         + " serves at /v2/models/" + name + "/infer, with a quota of "
                         + ModelSchema.formatNumber(report.path("rate").asDouble()) + " requests/s (after "
                         + Math.round((double) (System.nanoTime() - startNanos) / 1e8) / 10.0 + " s)");
+    }
+
+    /** Returns the entry that this command has sent, also in a dry run, and otherwise the pool's; null if there is none. */
+    final @Nullable ModelPolicy findDeployedModel(AdminClient client, String name) {
+        ModelPolicy edited = editedModelsByName.get(name);
+        return edited != null ? edited : findModel(client, name);
     }
 
     private static ModelPolicy createModel(String name) {

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.cli.deploy;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.io.IOException;
@@ -38,6 +39,11 @@ public final class ImportCommand extends DeploymentCommand {
                     .gather(Gatherers.mapConcurrent(CONCURRENT_MODELS, model -> importModel(client, store, model)))
                     .toList();
         }
+        for (int index = 0; index < models.size(); index++) {
+            if (!reports.get(index).has("error")) {
+                reportUnservedSteps(client, models.get(index), reports.get(index));
+            }
+        }
         List<String> failedNames = reports.stream()
                 .filter(report -> report.has("error"))
                 .map(report -> report.path("model").asString())
@@ -48,6 +54,28 @@ public final class ImportCommand extends DeploymentCommand {
                         + " models.");
         if (!failedNames.isEmpty()) {
             throw new OperationFailedException("the import of " + String.join(", ", failedNames) + " failed");
+        }
+    }
+
+    /** Runs after all imports, because any of them may change the versions that a step's model serves. */
+    private void reportUnservedSteps(AdminClient client, Path directory, ObjectNode report) {
+        try {
+            for (TritonConfig.VersionedStep step :
+                    TritonConfig.readConfig(directory).listVersionedSteps()) {
+                ModelPolicy model = findDeployedModel(client, step.modelName());
+                String digest =
+                        model == null ? null : model.getVersionLabelsMap().get(step.version());
+                if (model == null
+                        || !(model.getActiveDigest().equals(digest)
+                                || model.getCanaryDigest().equals(digest))) {
+                    String note = "a step names version " + step.version() + " of model '" + step.modelName()
+                            + "', which the pool does not serve, so the ensemble's requests will fail";
+                    report.withArrayProperty("notes").add(note);
+                    printProgress(report.path("model").asString(), note);
+                }
+            }
+        } catch (IOException e) {
+            throw createReadError(e);
         }
     }
 

@@ -121,6 +121,20 @@ record TritonConfig(ObjectNode fields) {
                 : backend.isEmpty() ? BACKENDS_BY_PLATFORM.getOrDefault(platform, platform) : backend;
     }
 
+    /** A step of an ensemble that names a version. */
+    record VersionedStep(String modelName, String version) {}
+
+    List<VersionedStep> listVersionedSteps() {
+        return fields.at("/ensemble_scheduling/step")
+                .valueStream()
+                .filter(step -> step.path("model_version").asLong(-1) >= 0)
+                .map(step -> new VersionedStep(
+                        step.path("model_name").asString(""),
+                        Long.toString(step.path("model_version").asLong())))
+                .distinct()
+                .toList();
+    }
+
     /** Returns 0 unless Triton would join requests. */
     int getBatchingLimit() {
         return fields.has("dynamic_batching") ? fields.path("max_batch_size").asInt(0) : 0;
