@@ -8,4 +8,10 @@
 
 **Test.** `BacklogRefusalTest`.
 
-**Open.** From reading the code: the refusals of non-critical requests in the front end of a recovering gateway, shed ones included, lack the mark `modelpool-degraded`.
+**The same kind.** The front end's other refusals lacked the mark `modelpool-degraded`, because only the routing loop knew the gateway's state. So did the
+refusals that a restarted gateway [without CPU time](../catalog-churn-check.md) sent seconds late, when it was no longer starting. The routing loop now publishes
+when the gateway was last starting or impaired, and every `NO_CAPACITY` of a request that had arrived by then is marked. A sample that is a second overdue counts as a
+pause, because the I/O threads may wake first. Marking every shed request was rejected: when all gateways lack CPU time, the proxies would move their traffic to a third of them.
+The restart without CPU time was not repeated on real processes.
+
+**Tests.** `DegradedPeriodTest`, `ContainmentTest.largeRequestsOfOneModelLeaveCapacityForOthers`.

@@ -33,6 +33,11 @@ public interface InferenceBackend {
         return !hasLease();
     }
 
+    /** Whether the gateway has been starting, paused, cut off or recovering since {@code sinceNanos}. May be called from any thread. */
+    default boolean wasDegradedSince(long sinceNanos) {
+        return false;
+    }
+
     /** May be called from any thread. */
     PolicySnapshot getPolicy();
 

@@ -26,6 +26,7 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
     private final Router<ByteBuf> router;
     private final NodeLoop loop;
     private final WorkerLinks links;
+    private final DegradedPeriod degradedPeriod;
     private boolean warmedUp;
     private boolean stopping;
 
@@ -34,7 +35,9 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
         this.router = router;
         loop = transport.getLoop();
         links = new WorkerLinks(transport, router);
+        degradedPeriod = new DegradedPeriod(REACHABILITY_PERIOD_NANOS, loop.getNanos());
         reachabilityTimer = transport.getLoop().scheduleRepeating(REACHABILITY_PERIOD_NANOS, () -> {
+            degradedPeriod.recordSample(!warmedUp || isImpaired(), loop.getNanos());
             List<String> workerIds = links.listUnreachableWorkers();
             if (!workerIds.isEmpty()) {
                 leader.accept(DemandReport.newBuilder()
@@ -103,6 +106,11 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
     @Override
     public boolean isImpaired() {
         return !router.hasLease() || router.isImpaired();
+    }
+
+    @Override
+    public boolean wasDegradedSince(long sinceNanos) {
+        return degradedPeriod.wasDegradedSince(sinceNanos, loop.getNanos());
     }
 
     @Override

@@ -644,15 +644,22 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         endBackendCall(failure);
         releaseMemory();
         reportCall(failure.reason());
-        writeFailure(
-                failure.message().length() <= MAX_MESSAGE_LENGTH
-                        ? failure
-                        : new Failure(
-                                failure.reason(),
-                                failure.message().substring(0, MAX_MESSAGE_LENGTH),
-                                failure.fallback(),
-                                failure.retryAfterMillis()),
-                trace);
+        writeFailure(prepareFailure(failure), trace);
+    }
+
+    /** Limits the message's length. A request that has waited while the gateway was degraded may find capacity at another. */
+    private Failure prepareFailure(Failure failure) {
+        String message = failure.message();
+        boolean degraded = failure.degraded()
+                || (failure.reason() == Reason.NO_CAPACITY && state.backend.wasDegradedSince(arrivalNanos));
+        return message.length() <= MAX_MESSAGE_LENGTH && degraded == failure.degraded()
+                ? failure
+                : new Failure(
+                        failure.reason(),
+                        message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)),
+                        failure.fallback(),
+                        failure.retryAfterMillis(),
+                        degraded);
     }
 
     private void endBackendCall(@Nullable Failure failure) {

@@ -86,7 +86,10 @@ class ContainmentTest {
         RawGrpcClient other = connectGrpc();
         assertThat(other.callMethod("ModelInfer", large).trailers())
                 .containsEntry("modelpool-reason", "NO_CAPACITY")
-                .containsEntry("modelpool-fallback", "manual-review");
+                .containsEntry("modelpool-fallback", "manual-review")
+                .doesNotContainKey("modelpool-degraded");
+        fixture.degraded = true;
+        assertThat(other.callMethod("ModelInfer", large).trailers()).containsEntry("modelpool-degraded", "1");
         assertThat(other.callMethod("ModelInfer", large.setModelName("echo")).trailers())
                 .containsEntry("grpc-status", "0");
         int heldCount = fixture.heldReplies.size();

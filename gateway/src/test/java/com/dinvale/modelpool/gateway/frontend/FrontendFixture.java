@@ -69,6 +69,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     volatile boolean lastBulk;
     volatile boolean leaseValid = true;
     volatile boolean impaired;
+    volatile boolean degraded;
     volatile boolean ready = true;
     volatile boolean overQuota;
     /** False for a worker of release 0.4.0. */
@@ -275,6 +276,11 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     @Override
     public boolean hasLease() {
         return leaseValid;
+    }
+
+    @Override
+    public boolean wasDegradedSince(long sinceNanos) {
+        return degraded;
     }
 
     @Override
