@@ -219,7 +219,7 @@ final class Attempt<P> {
             return;
         }
         if (children == null) {
-            children = new ChildCalls<>(call, route, session, id, this::onChildrenEnded);
+            children = new ChildCalls<>(call, route, session, id, replica.digest, this::onChildrenEnded);
         }
         boolean beginsWait = !awaitsChildren && children.isNewCall(message);
         if (beginsWait) {

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.routing;
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.pool.ModelVersions;
 import com.dinvale.modelpool.api.proto.ChildCall;
 import com.dinvale.modelpool.api.proto.ChildCredit;
 import com.dinvale.modelpool.api.proto.ChildResult;
@@ -35,13 +36,18 @@ final class ChildCalls<P> {
 
     /** {@code idleListener} gets the size of the results that were sent since its last call, whenever no call is left. */
     ChildCalls(
-            Call<P> parent, ModelRoute<P> route, WorkerSession<P> session, long attemptId, LongConsumer idleListener) {
+            Call<P> parent,
+            ModelRoute<P> route,
+            WorkerSession<P> session,
+            long attemptId,
+            String digest,
+            LongConsumer idleListener) {
         this.parent = parent;
         this.route = route;
         this.session = session;
         this.attemptId = attemptId;
         this.idleListener = idleListener;
-        origin = new CallOrigin(parent.getOrigin(), route.model.getPolicy().getPriority());
+        origin = new CallOrigin(parent.getOrigin(), route.model.getPolicy(), digest);
     }
 
     /** Returns whether {@code message} begins a call, and is not the one that brings its inputs later. */
@@ -114,6 +120,16 @@ final class ChildCalls<P> {
                 return Failure.createInvalid(
                         Reason.TOO_LARGE,
                         "calls between models are nested more than " + CallOrigin.MAX_DEPTH + " deep");
+            }
+            ModelPolicy model = route.model.gateway.getPolicy().findModel(message.getModel());
+            if (model != null
+                    && origin.closesCycle(model.getName(), ModelVersions.resolveVersion(model, message.getVersion()))) {
+                // Waiting requests could take every interpreter that their own calls need
+                // (journal/bugs/pipeline-calls-itself.md).
+                return Failure.createInvalid(
+                        Reason.BAD_REQUEST,
+                        "model '" + model.getName()
+                                + "' is called while it waits for this call; a model may call itself only with another version");
             }
             if (!origin.tryTakeAttempt()) {
                 return Failure.createInvalid(

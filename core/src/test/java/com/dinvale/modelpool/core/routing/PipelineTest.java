@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.proto.Dispatch;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
 import com.dinvale.modelpool.core.routing.VirtualPool.ModelProcess;
@@ -19,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PipelineTest {
     private final VirtualPool pool = new VirtualPool(1, true, 1);
@@ -131,9 +134,39 @@ class PipelineTest {
 
     @Test
     void depthIsLimited() {
-        addPipeline(pool.addWorker(1), Priority.STANDARD, "pipeline");
+        for (int depth = 1; depth <= 9; depth++) {
+            addModel(pool.addWorker(1), "level-" + depth, Priority.STANDARD, 0, 1).calledModels =
+                    List.of("level-" + (depth + 1));
+        }
+        addPipeline(pool.addWorker(1), Priority.STANDARD, "level-1");
 
         assertThat(getMessage(runRequest())).startsWith("DEPENDENCY_FAILED").contains("nested more than 8 deep");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pipeline", "middle"})
+    void cycleFailsAtOnceInsteadOfFillingTheReplica(String calledModel) {
+        addModel(pool.addWorker(8), "middle", Priority.STANDARD, 0, 1).calledModels = List.of("pipeline");
+        addPipeline(pool.addWorker(1), Priority.STANDARD, calledModel);
+
+        List<Request> requests = IntStream.range(0, 32)
+                .mapToObj(_ -> pool.sendRequest(0, "pipeline"))
+                .toList();
+        pool.clock.advanceBy(500 * MILLISECOND);
+
+        assertThat(requests).allMatch(request -> request.replyCount == 1);
+        assertThat(getMessage(requests.getFirst()))
+                .startsWith("DEPENDENCY_FAILED")
+                .contains("model 'pipeline' is called while it waits");
+    }
+
+    @Test
+    void callToAnotherVersionClosesNoCycle() {
+        CallOrigin origin = new CallOrigin(
+                new CallOrigin(), ModelPolicy.newBuilder().setName("pipeline").build(), "new");
+
+        assertThat(origin.closesCycle("pipeline", "old")).isFalse();
+        assertThat(origin.closesCycle("pipeline", "new")).isTrue();
     }
 
     @Test
