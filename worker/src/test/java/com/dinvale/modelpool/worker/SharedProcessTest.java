@@ -204,6 +204,21 @@ class SharedProcessTest {
     }
 
     @Test
+    void requestsRunOneAtATimeIfTheFreeMemoryFitsOnlyOne() throws IOException {
+        worker.availableBytes = 600 << 20;
+        worker.loadModel(
+                createOnnx(OnnxModels.writeSquare(directory.resolve("square"))).setMemoryDerived(true));
+        assertThat(worker.isShared("square")).isTrue();
+
+        CompletableFuture<Reply> slow = worker.sendRequest("square", createShape(1500));
+        Reply quick = worker.sendRequest("square", createShape(10)).join();
+
+        assertThat(slow).isDone();
+        assertThat(List.of(slow.join(), quick))
+                .allMatch(reply -> reply.outputs().size() == 1);
+    }
+
+    @Test
     void archiveAndOversizedSessionGetProcessesOfTheirOwn() throws IOException {
         Path archive = directory.resolve("archive");
         try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(archive))) {

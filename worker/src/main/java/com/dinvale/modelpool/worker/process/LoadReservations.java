@@ -60,7 +60,12 @@ final class LoadReservations {
 
     /** Returns the memory that no replica has or may still take. */
     long measureUnreservedBytes() {
-        return availableMemory.getAsLong() - BUFFER_BYTES - sumUnusedBytes();
+        return measureFreeBytes() - sumUnusedBytes();
+    }
+
+    /** Returns the memory that nothing has resident. */
+    long measureFreeBytes() {
+        return availableMemory.getAsLong() - BUFFER_BYTES;
     }
 
     boolean hasWaitingLoad() {
@@ -97,7 +102,7 @@ final class LoadReservations {
                     .orElseThrow();
             Load reservation = next.getKey();
             Runnable startAction = next.getValue().startAction;
-            long freeBytes = availableMemory.getAsLong() - BUFFER_BYTES;
+            long freeBytes = measureFreeBytes();
             long unreservedBytes = freeBytes - sumUnusedBytes();
             if (unreservedBytes < reservation.getLoadPeakBytes()
                     && (reclaimables.stream().anyMatch(Reclaimable::releaseMemory)

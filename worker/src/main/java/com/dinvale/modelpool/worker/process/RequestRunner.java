@@ -112,6 +112,11 @@ final class RequestRunner {
         return hasIdleThread() && requests.size() - countDetached() < model.batchRule.getMaxBatchCount();
     }
 
+    /** Includes suspended and cancelled requests, which keep their memory. */
+    int countRequests() {
+        return requests.size();
+    }
+
     boolean hasIdleThread() {
         return requests.size() < threads.size();
     }

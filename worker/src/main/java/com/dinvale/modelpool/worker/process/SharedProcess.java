@@ -78,6 +78,10 @@ final class SharedProcess implements ModelConnection.Listener, LoadReservations.
     private @Nullable RequestRunner runner;
     private String failureDetail = "";
     private boolean loaderRequested;
+
+    /** The most requests that the process may hold, each of which can take {@link ModelProtocol#SHARED_WORKING_BYTES}. */
+    private long requestLimit = Long.MAX_VALUE;
+
     private boolean stopped;
     private long stoppedNanos;
     private int lastModelId = ModelProtocol.SOLE_MODEL_ID;
@@ -146,9 +150,7 @@ final class SharedProcess implements ModelConnection.Listener, LoadReservations.
         } else {
             context.isolation().setRank(threadId, CpuRank.SHARED);
             runner.onThreadAdded();
-            if (!replicasById.isEmpty()) {
-                replicasById.firstEntry().getValue().events.onThreadAvailable();
-            }
+            announceThread();
         }
     }
 
@@ -267,8 +269,33 @@ final class SharedProcess implements ModelConnection.Listener, LoadReservations.
         return Objects.requireNonNull(runner, "the process has not started");
     }
 
-    boolean hasIdleThread() {
-        return runner != null && runner.hasIdleThread();
+    boolean canStartBatch() {
+        return runner != null && runner.hasIdleThread() && runner.countRequests() < requestLimit;
+    }
+
+    /** A synthetic model's requests take no memory. */
+    boolean needsWorkingMemory() {
+        return !stopped && kind.runtime().equals("onnx");
+    }
+
+    int countRequests() {
+        return runner == null ? 0 : runner.countRequests();
+    }
+
+    /** One request is always allowed, because {@link #getUnusedBytes} reserves its memory. */
+    void setRequestLimit(long limit) {
+        // The end of a cancelled request starts no queued one, so the previous limit matters whatever the count is now.
+        boolean limited = requestLimit <= threads.size();
+        requestLimit = Math.max(1, limit);
+        if (limited && canStartBatch()) {
+            announceThread();
+        }
+    }
+
+    private void announceThread() {
+        if (!replicasById.isEmpty()) {
+            replicasById.firstEntry().getValue().events.onThreadAvailable();
+        }
     }
 
     void probe(Runnable onReply) {

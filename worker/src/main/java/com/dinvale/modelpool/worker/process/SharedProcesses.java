@@ -2,6 +2,7 @@ package com.dinvale.modelpool.worker.process;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.runtime.ModelProtocol;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -50,6 +51,7 @@ final class SharedProcesses implements LoadReservations.Reclaimable {
             process = new SharedProcess(context, child, key.kind, key.priority, processes::remove);
             processesByKey.put(key, process);
             processes.add(process);
+            limitRequests();
             if (spare != null) {
                 spare.transferConnections(process);
             }
@@ -73,6 +75,25 @@ final class SharedProcesses implements LoadReservations.Reclaimable {
     void checkHealth(long elapsedNanos) {
         List.copyOf(unreadyReplicas).forEach(replica -> replica.checkLoad(elapsedNanos));
         listProcesses().forEach(process -> process.checkHealth(elapsedNanos));
+        limitRequests();
+    }
+
+    /**
+     * A shared replica's {@code memory} does not cover its requests, so only as many run at once as fit the free memory at
+     * their limit (journal/bugs/shared-requests-exceed-memory.md).
+     */
+    private void limitRequests() {
+        List<SharedProcess> limited =
+                processes.stream().filter(SharedProcess::needsWorkingMemory).toList();
+        if (limited.isEmpty()) {
+            return;
+        }
+        long totalLimit = context.reservations().measureFreeBytes() / ModelProtocol.SHARED_WORKING_BYTES;
+        for (SharedProcess process : limited) {
+            int totalCount =
+                    limited.stream().mapToInt(SharedProcess::countRequests).sum();
+            process.setRequestLimit(totalLimit - totalCount + process.countRequests());
+        }
     }
 
     @Override

@@ -231,7 +231,7 @@ final class SharedReplica implements HostedInstance, LoadReservations.Load {
 
     @Override
     public boolean canStartBatch() {
-        return process != null && process.hasIdleThread();
+        return process != null && process.canStartBatch();
     }
 
     @Override
