@@ -9,8 +9,9 @@ revision. It got 200, and the deletion was lost. `If-Match: *` likewise created 
 **Cause:** A merge compared the revision of each model that exists, and a deleted one has none. `*` meant "unconditional", which is right
 for the pool, because that always exists. `diff` had its own copy of the rule for stale files.
 
-**Fix:** A deletion revokes the model's digests, so a merge now looks for a later revocation for each absent model. That misses a model
-that had no digest when the file was read; a list of deleted names was not worth its bytes for that case. A `PUT` of one model refuses `*`.
+**Fix:** A deletion revokes the model's digests, so a merge now looks for a later revocation for each absent model. A model without a digest
+leaves no revocation, and a list of deleted names was not worth its bytes. The state keeps only the last revision that deleted such a model, and a merge from
+before that revision creates no model. A `PUT` of one model refuses `*`.
 `diff` asks the leader, with `If-Match` on `GET /v1/pool`.
 
 **Test:** `ModelRoutesTest`.

@@ -309,6 +309,18 @@ class ModelRoutesTest implements StateWriter {
     }
 
     @Test
+    void staleMergeDoesNotRecreateADeletedModelThatHadNoDigest() {
+        sendRequest("PUT", "/v1/pool/models/empty", "", "{\"approved_digests\": [], \"quota\": {\"rate\": 1}}");
+        sendRequest("DELETE", "/v1/pool/models/empty", "", "");
+
+        assertStale("PUT", "/v1/pool?merge", "3", formatPool(formatModel("empty", 'c', 1)));
+        sendRequest("PUT", "/v1/pool?merge", "3", formatPool(formatModel("a", 'a', 5)));
+        sendRequest("PUT", "/v1/pool?merge", "4", formatPool(formatModel("empty", 'c', 1)));
+
+        assertThat(state.policy().hasModel("empty")).isTrue();
+    }
+
+    @Test
     void staleMergeDoesNotRecreateADeletedModel() {
         sendRequest("DELETE", "/v1/pool/models/a", "", "");
 

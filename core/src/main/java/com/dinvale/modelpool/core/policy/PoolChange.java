@@ -62,6 +62,22 @@ public record PoolChange(
                 scope instanceof ChangeScope.Merge && expectedRevision.isPresent()
                         ? state.message().getRevocationsList()
                         : state.selectRevocations(models));
+        if (scope instanceof ChangeScope.Merge && expectedRevision.isPresent()) {
+            checkEmptyDeletions(state, expectedRevision.getAsLong());
+        }
+    }
+
+    /** The names of deleted models without digests are not kept, so any model that the merge would create may be one. */
+    private void checkEmptyDeletions(ReplicatedState state, long revision) {
+        if (revision >= state.message().getLastEmptyDeletionRevision()) {
+            return;
+        }
+        for (ModelPolicy model : models) {
+            if (!state.policy().hasModel(model.getName())) {
+                throw new StaleRevisionException("revision is " + revision + ", but models[" + model.getName()
+                        + "] may have been deleted since; get the pool again and repeat the edit");
+            }
+        }
     }
 
     /** Makes the checks that protect the pool from a stale file. They need neither the store nor the workers. */

@@ -317,6 +317,10 @@ public record ReplicatedState(
             PolicySnapshot nextPolicy, List<ModelPolicy> changedModels, ControllerState.Builder next) {
         List<Revocation> added = RecentRevocations.listRevocations(policy, nextPolicy);
         next.setPolicy(nextPolicy.getSettings());
+        if (policy.compareModels(nextPolicy).changed().stream()
+                .anyMatch(model -> model.getApprovedCount() == 0 && !nextPolicy.hasModel(model.getName()))) {
+            next.setLastEmptyDeletionRevision(nextPolicy.getRevision());
+        }
         added.forEach(revocation -> revokedDigests.add(revocation.getDigest()));
         if (added.size() > MAX_APPENDED_REVOCATIONS
                 || !selectRevocations(changedModels).isEmpty()) {
