@@ -101,9 +101,12 @@ class ReportsTest {
                 .isEqualTo(new Report.Prefetch(7, 1000, 0));
     }
 
-    @Test
-    void historyOfTheFirstFormatGivesTheFiguresThatItsReleaseReported() throws Exception {
-        Path file = Path.of(getClass().getResource("/history-0.2.1/history.bin").toURI());
+    /** The commits 44d2798, fb3a3fd and d58caf23 have written the histories and their summaries. */
+    @ParameterizedTest
+    @CsvSource({"0.2.1", "0.3.0", "0.4.0"})
+    void historyOfAnEarlierReleaseGivesTheFiguresThatItReported(String release) throws Exception {
+        Path file = Path.of(
+                getClass().getResource("/history-" + release + "/history.bin").toURI());
         Report report = Reports.createReport(new History(List.of(file)));
         assertThat(report.passed()).isTrue();
         assertThat(report.run().scenario().traffic().getFirst().payloadBytes()).isEqualTo(2048);
