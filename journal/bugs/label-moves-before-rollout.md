@@ -20,4 +20,6 @@ could answer such a request, the label names the former digest instead, and the 
 Revoking the halted digest dropped the label; it now returns to the former digest if that becomes the active one. Beside a held canary, the label stayed on
 the former digest while that lost its replicas.
 
+**Open.** Beside a held canary above 0%, the candidate gets no request with the label during its canary stage. If every client names the label, it passes that stage like an idle model.
+
 **Test.** `LabelRolloutTest`.

@@ -1,6 +1,6 @@
 # A pipeline that called itself filled its replicas with waiting parents
 
-**How it showed.** In virtual time, 32 simultaneous requests to such a pipeline had no reply until their deadlines.
+**How it showed.** In virtual time, of 32 simultaneous requests to such a pipeline with an execution of 2 ms, some had no reply after 500 ms.
 
 **Cause.** A waiting parent keeps an interpreter, and its call needed one of the same replicas. That is a deadlock once parents hold them all.
 
