@@ -226,7 +226,7 @@ final class ModelTenants {
         TenantLoad.Id id = new TenantLoad.Id(caller.tenant(), caller.bulk(), false);
         TenantLoad load = loads.get(id);
         boolean named = !caller.tenant().equals(caller.keyTenant());
-        if (load == null && (!named || (hasRoom() && index.isKnown(modelName, caller.tenant())))) {
+        if (load == null && (!named || (hasCapacity() && index.isKnown(modelName, caller.tenant())))) {
             load = addLoad(id, caller.keyTenant());
             countKnownTenant(load);
         } else if (load == null) {
@@ -239,7 +239,7 @@ final class ModelTenants {
         return load;
     }
 
-    private boolean hasRoom() {
+    private boolean hasCapacity() {
         return loads.size()
                 < (index.loadCount < THRESHOLDS.maxGatewayTenants()
                         ? THRESHOLDS.maxModelTenants()
@@ -351,7 +351,7 @@ final class ModelTenants {
         for (TenantCounts counts : report.getTenantsList()) {
             TenantLoad.Id id = new TenantLoad.Id(counts.getName(), counts.getBulk(), counts.getUnknown());
             TenantLoad load = loads.get(id);
-            load = load == null && hasRoom() ? addLoad(id, id.name()) : load;
+            load = load == null && hasCapacity() ? addLoad(id, id.name()) : load;
             if (load != null) {
                 load.offered += unit * counts.getOffered();
                 load.admitted += unit * counts.getAdmitted();

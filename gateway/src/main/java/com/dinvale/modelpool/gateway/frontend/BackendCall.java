@@ -217,7 +217,7 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
     }
 
     /** Ends the call with {@code failure}, which the front end has decided; if that is null, the caller has gone. */
-    void end(@Nullable Failure failure) {
+    void endCall(@Nullable Failure failure) {
         runOnRoutingLoop(() -> {
             releaseAttachedInputs();
             releasePermit(failure == null || failure.reason().getOutcome() != Outcome.INVALID);

@@ -29,6 +29,6 @@ abstract class ExchangeCall extends FrontendCall implements RequestListener {
     @Override
     public final void refuseBody(Failure failure) {
         client.state.invalidRequestCount.increment();
-        refuse(failure);
+        refuseCall(failure);
     }
 }

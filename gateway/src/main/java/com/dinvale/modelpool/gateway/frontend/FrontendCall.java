@@ -179,7 +179,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                     Failure stale = state.checkLease(stillDenied ? policy.getRevision() : checkedRevision, deniedModel);
                     return stale != null ? stale : Objects.requireNonNullElse(keyDenial, denial);
                 },
-                this::refuse);
+                this::refuseCall);
     }
 
     private boolean isShed() {
@@ -201,7 +201,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         Failure overload = state.createFailure(
                 Reason.NO_CAPACITY, modelName, "this gateway lacks CPU time, so the request has waited too long");
         if (!isCritical()) {
-            refuse(overload);
+            refuseCall(overload);
             return;
         }
         // Throttling the connection would keep its next critical requests waiting too.
@@ -210,7 +210,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         // The backlog of a pause can look like a standing one, and the client must then fail over.
         Failure failover = state.createFailure(
                 Reason.POLICY_STALE, modelName, "this gateway is cut off or recovering; try another");
-        connection.queryBackend(() -> state.backend.isImpaired() ? failover : overload, this::refuse);
+        connection.queryBackend(() -> state.backend.isImpaired() ? failover : overload, this::refuseCall);
     }
 
     private void deferRefusal(Failure failure) {
@@ -519,7 +519,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     }
 
     private void failAtDeadline(long timeoutNanos) {
-        refuse(state.createFailure(
+        refuseCall(state.createFailure(
                 phase == Phase.PROCESSING ? Reason.DEADLINE : Reason.NO_CAPACITY,
                 modelName,
                 "this gateway could not convert the " + (step == Step.ENCODE_REPLY ? "result" : "request")
@@ -577,7 +577,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
             case OutOfMemoryError e -> refuseForMemory();
             default -> {
                 LOG.error("cannot process a request for model {}", modelName, error);
-                refuse(state.createFailure(Reason.MODEL_FAILED, modelName, String.valueOf(error.getMessage())));
+                refuseCall(state.createFailure(Reason.MODEL_FAILED, modelName, String.valueOf(error.getMessage())));
             }
         }
         return false;
@@ -595,7 +595,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private void refuseForMemory() {
         state.bufferRefusalCount.increment();
         memory.recordExhaustion();
-        refuse(state.createFailure(
+        refuseCall(state.createFailure(
                 isPossiblyExecuted() ? Reason.DEADLINE : Reason.NO_CAPACITY,
                 modelName,
                 "this gateway's buffer limit for the model or the connection is reached"));
@@ -603,7 +603,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
 
     final void refuseInvalid(Reason reason, String detail) {
         state.invalidRequestCount.increment();
-        refuse(createInvalid(reason, detail));
+        refuseCall(createInvalid(reason, detail));
     }
 
     private Failure createInvalid(Reason reason, String detail) {
@@ -612,7 +612,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
 
     /** Ends the call because the gateway is about to exit. */
     public final void failForShutdown() {
-        refuse(
+        refuseCall(
                 isPossiblyExecuted()
                         ? state.createFailure(
                                 Reason.DEADLINE, modelName, "no result within this gateway's drain timeout")
@@ -629,12 +629,12 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
             } else {
                 connection.overloaded = true;
             }
-            refuse(failure);
+            refuseCall(failure);
         }
     }
 
     /** Ends the call with {@code failure}, unless it has a reply already. */
-    final void refuse(Failure failure) {
+    final void refuseCall(Failure failure) {
         if (hasReplied()) {
             return;
         }
@@ -666,7 +666,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         BackendCall ended = backendCall;
         backendCall = null;
         if (ended != null) {
-            ended.end(failure);
+            ended.endCall(failure);
         }
     }
 
@@ -699,7 +699,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                 && (nowNanos - body.getProgressNanos() > timeoutNanos
                         || nowNanos - arrivalNanos > tuning.transferTimeoutNanos())) {
             state.slowClientCount.increment();
-            refuse(state.createFailure(
+            refuseCall(state.createFailure(
                     Reason.NO_CAPACITY,
                     modelName,
                     "the body arrived too slowly; the timeout is " + timeoutNanos / 1_000_000 + " ms"));

@@ -274,12 +274,6 @@ public final class ModelState {
         return outcome != null && nowNanos - outcome.retryNanos() < 0 && (!outcome.light() || hasLightDemand());
     }
 
-    /** Returns whether a search has left replicas pending at or after {@code nanos}. */
-    public boolean wasSearchedSince(Purpose purpose, long nanos) {
-        Outcome outcome = outcomes.get(purpose);
-        return outcome != null && outcome.searchNanos() - nanos >= 0;
-    }
-
     /** Returns whether the gateways have refused every request so far, because the last search for demand failed. */
     public boolean isDemandRefused(long nowNanos) {
         Outcome outcome = outcomes.get(Purpose.DEMAND);
