@@ -13,4 +13,5 @@
 | `measure` sent a `BYTES` tensor to every model | It never read the metadata | Its random inputs follow the signature | `RandomInputsTest` |
 
 **Open.** With strictly sequential requests, a gateway keeps using the replica that answered last, also if another is twice as fast.
-A replica counts as slow only against its peers' samples, and the others then have none.
+A replica counts as slow only against its peers' samples, and the others then have none. `SlowReplicaTest.sequentialRequestsMoveToAFasterReplica` is expected to fail.
+A replica that slows down later is left, because it is compared with the earlier samples.

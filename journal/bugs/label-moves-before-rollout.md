@@ -22,4 +22,4 @@ the former digest while that lost its replicas.
 
 **Open.** Beside a held canary above 0%, the candidate gets no request with the label during its canary stage. If every client names the label, it passes that stage like an idle model.
 
-**Test.** `LabelRolloutTest`.
+**Test.** `LabelRolloutTest`, whose `failingVersionFailsNoRequestBesideAHeldCanary` is expected to fail.

@@ -10,4 +10,4 @@ Keeping an interpreter free for each level was rejected: a replica whose memory 
 
 Two models that call each other only in different requests have no cycle within one request, and can still wait for each other until their deadlines.
 
-**Test.** `PipelineTest.cycleFailsAtOnceInsteadOfFillingTheReplica`.
+**Test.** `PipelineTest.cycleFailsAtOnceInsteadOfFillingTheReplica`; `modelsThatCallEachOtherInDifferentRequestsDoNotWaitForEachOther` is expected to fail.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.api.pool.ModelVersions;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +77,32 @@ class LabelRolloutTest {
 
         assertThat(fixture.replies).allMatch(Reply::isSuccess);
         assertThat(fixture.replies).extracting(Reply::digest).containsOnly(FIRST, "good");
+    }
+
+    @Test
+    @ExpectedFailure(journal = "label-moves-before-rollout.md", message = "failed requests beside the held canary")
+    void failingVersionFailsNoRequestBesideAHeldCanary() {
+        fixture.holdCanary("other", 20);
+        fixture.pool.advanceSeconds(5);
+
+        fixture.startRollout("failing", LABEL);
+
+        assertThat(fixture.collectReplies(60).stream()
+                        .filter(reply -> !reply.isSuccess())
+                        .count())
+                .as("failed requests beside the held canary")
+                .isZero();
+    }
+
+    @Test
+    void failingVersionFailsNoRequestWithoutAVersionBesideAHeldCanary() {
+        fixture.requestedVersion = "";
+        fixture.holdCanary("other", 20);
+        fixture.pool.advanceSeconds(5);
+
+        fixture.startRollout("failing", LABEL);
+
+        assertThat(fixture.collectReplies(60)).allMatch(Reply::isSuccess);
     }
 
     @Test

@@ -12,6 +12,7 @@ import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
 import com.dinvale.modelpool.core.routing.VirtualPool.ModelProcess;
 import com.dinvale.modelpool.core.routing.VirtualPool.Request;
 import com.dinvale.modelpool.core.routing.VirtualPool.Worker;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -158,6 +159,31 @@ class PipelineTest {
         assertThat(getMessage(requests.getFirst()))
                 .startsWith("DEPENDENCY_FAILED")
                 .contains("model 'pipeline' is called while it waits");
+    }
+
+    @Test
+    @ExpectedFailure(journal = "pipeline-calls-itself.md", message = "requests without a reply")
+    void modelsThatCallEachOtherInDifferentRequestsDoNotWaitForEachOther() {
+        int batchCount = VirtualPipeline.MAX_BATCH_COUNT;
+        ModelProcess first = addModel(pool.addWorker(batchCount), "pipeline", Priority.STANDARD, 0, 20);
+        ModelProcess second = addModel(pool.addWorker(batchCount), "other", Priority.STANDARD, 0, 20);
+        first.calledModels = List.of("other");
+        second.calledModels = List.of("pipeline");
+        pool.clock.advanceBy(10 * MILLISECOND);
+        List<Request> requests = IntStream.range(0, 2 * batchCount)
+                .mapToObj(index -> pool.sendRequest(0, index % 2 == 0 ? "pipeline" : "other"))
+                .toList();
+        pool.clock.advanceBy(5 * MILLISECOND);
+        assertThat(List.of(first.executionCount, second.executionCount)).containsOnly(batchCount);
+
+        // The calls of those requests make no calls themselves.
+        first.calledModels = List.of();
+        second.calledModels = List.of();
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(requests.stream().filter(request -> request.replyCount == 0).count())
+                .as("requests without a reply")
+                .isZero();
     }
 
     @Test

@@ -71,6 +71,32 @@ class SlowReplicaTest {
         checkTraffic(traffic, minSuccessRatio);
     }
 
+    @Test
+    @ExpectedFailure(journal = "errors-without-a-cause.md", message = "sequential requests of the faster replica")
+    void sequentialRequestsMoveToAFasterReplica() {
+        pool.addModel("model", Priority.STANDARD, 5000);
+        for (int index = 0; index < 2; index++) {
+            processes.add(pool.addWorker(2).addReplica("model", 0, 0, () -> 200 * MILLISECOND));
+        }
+        pool.clock.advanceBy(10 * MILLISECOND);
+        pool.sendRequest(0, "model");
+        int usedIndex = pool.workers.getFirst().links.getFirst().dispatchCount > 0 ? 0 : 1;
+
+        // The replica is slow from its first request on, so the gateway has no earlier time to compare with.
+        processes.get(usedIndex).slowdown = 2.2;
+        pool.clock.advanceBy(500 * MILLISECOND);
+        for (int index = 0; index < 40; index++) {
+            VirtualPool.Request request = pool.sendRequest(0, "model");
+            while (request.replyCount == 0) {
+                pool.clock.advanceBy(MILLISECOND);
+            }
+        }
+
+        assertThat(processes.get(1 - usedIndex).executionCount)
+                .as("sequential requests of the faster replica")
+                .isGreaterThan(20);
+    }
+
     @ParameterizedTest
     @CsvSource({"50, 100", "90, 100", "27, 40"})
     void workersThatAreStoppedPeriodicallyAreAvoided(long stoppedMillis, long periodMillis) {
