@@ -190,8 +190,7 @@ public final class ControllerNode implements RunningNode {
                 next.getTerm(),
                 next.getPolicy().getRevision());
         metrics.recordTermStart();
-        PlacementService placement = new PlacementService(
-                next, next, placementMetrics, linkThread::getLagNanos, linkThread::getQueueDelayNanos);
+        PlacementService placement = new PlacementService(next, next, placementMetrics, linkThread::getLagNanos);
         HistoryService history = new HistoryService(next, placement, loop);
         UsageService usage = new UsageService(next, usageStore, loop);
         ArtifactStore store = settings.store();

@@ -29,8 +29,8 @@ final class LinkThread implements AutoCloseable {
     /** When the main loop last ran an event. */
     private volatile long progressNanos = ioLoop.getNanos();
 
-    /** For how long the running event has been queued. Confined to the main loop. */
-    private long queueDelayNanos;
+    /** When the running event was posted, or the first one after the queue was empty. No queued event is older. */
+    private volatile long oldestPostedNanos = ioLoop.getNanos();
 
     /** The links of sessions. Confined to the I/O loop. */
     private final Set<NodeLink> sessionLinks = new LinkedHashSet<>();
@@ -51,9 +51,13 @@ final class LinkThread implements AutoCloseable {
     /** A busy main loop delays no heartbeat. A stuck one ends them, because it would not notice that it no longer leads. */
     private void sendHeartbeats() {
         long nowNanos = ioLoop.getNanos();
-        if (nowNanos - progressNanos < LeaderLink.LEADER_HEARTBEAT_NANOS || isQueueEmpty()) {
+        if (isProgressing(nowNanos) || isQueueEmpty()) {
             sessionLinks.removeIf(link -> !link.sendDueHeartbeat(nowNanos));
         }
+    }
+
+    private boolean isProgressing(long nowNanos) {
+        return nowNanos - progressNanos < LeaderLink.LEADER_HEARTBEAT_NANOS;
     }
 
     private boolean isQueueEmpty() {
@@ -73,9 +77,10 @@ final class LinkThread implements AutoCloseable {
         return Math.max(0, ioLoop.getNanos() - polledNanos - 2 * Planner.ROUND_NANOS);
     }
 
-    /** Returns for how long the event that the main loop is running has waited for it. */
+    /** Returns the age of the queue's oldest event. It is 0 while the main loop is stuck, when no node may hear from this controller. */
     long getQueueDelayNanos() {
-        return queueDelayNanos;
+        long nowNanos = ioLoop.getNanos();
+        return isQueueEmpty() || !isProgressing(nowNanos) ? 0 : nowNanos - oldestPostedNanos;
     }
 
     /** Runs {@code event} on the main loop after the earlier ones. While the queue is full, this blocks, so that TCP slows the nodes. */
@@ -93,11 +98,14 @@ final class LinkThread implements AutoCloseable {
 
     private void postTask(int byteCount, boolean wakeUp, Runnable event) {
         long postedNanos = ioLoop.getNanos();
+        if (isQueueEmpty()) {
+            oldestPostedNanos = postedNanos;
+        }
         freeQueueBytes.acquireUninterruptibly(byteCount);
         Runnable task = () -> {
             freeQueueBytes.release(byteCount);
             progressNanos = mainLoop.getNanos();
-            queueDelayNanos = progressNanos - postedNanos;
+            oldestPostedNanos = postedNanos;
             event.run();
         };
         try {

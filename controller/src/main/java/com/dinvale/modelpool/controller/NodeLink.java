@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.core.leader.DemandBackoffRule;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
@@ -63,6 +64,8 @@ final class NodeLink {
                 if (target != null) {
                     if (message.hasStandby()) {
                         target.link.send(ControllerMessage.getDefaultInstance());
+                    } else if (DemandBackoffRule.needsBackoff(message, thread.getQueueDelayNanos())) {
+                        target.link.send(DemandBackoffRule.REQUEST);
                     }
                     thread.postMessage(message, () -> target.deliverMessage(message));
                 }

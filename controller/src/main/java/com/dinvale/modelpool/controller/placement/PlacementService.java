@@ -48,7 +48,6 @@ public final class PlacementService implements LeaderService {
     private final StateWriter writer;
     private final PlacementMetrics metrics;
     private final LongSupplier receiveLagNanos;
-    private final LongSupplier queueDelayNanos;
     private final LeaderCore core;
     private final Planner planner;
     private final Scheduler.Timer summaryTimer;
@@ -56,14 +55,9 @@ public final class PlacementService implements LeaderService {
     private final Map<String, NodeSession> sessionsById = new HashMap<>();
     private final Map<String, Integer> schemaVersionsByGateway = new ConcurrentHashMap<>();
 
-    /** {@code receiveLagNanos} is as {@link LeaderHost#getReceiveLagNanos}, and {@code queueDelayNanos} as {@link LeaderHost#getQueueDelayNanos}. */
+    /** {@code receiveLagNanos} is as {@link LeaderHost#getReceiveLagNanos}. */
     public PlacementService(
-            LeaderContext context,
-            StateWriter writer,
-            PlacementMetrics metrics,
-            LongSupplier receiveLagNanos,
-            LongSupplier queueDelayNanos) {
-        this.queueDelayNanos = queueDelayNanos;
+            LeaderContext context, StateWriter writer, PlacementMetrics metrics, LongSupplier receiveLagNanos) {
         this.receiveLagNanos = receiveLagNanos;
         this.context = context;
         this.writer = writer;
@@ -185,11 +179,6 @@ public final class PlacementService implements LeaderService {
         @Override
         public void sendAssignment(String workerId, Assignment assignment) {
             useSession(workerId, session -> session.sendAssignment(assignment));
-        }
-
-        @Override
-        public long getQueueDelayNanos() {
-            return queueDelayNanos.getAsLong();
         }
 
         @Override

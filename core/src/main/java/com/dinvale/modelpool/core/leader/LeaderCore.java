@@ -5,7 +5,6 @@ import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.AppliedRevision;
 import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
-import com.dinvale.modelpool.api.proto.DemandBackoff;
 import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.ModelRoutings;
 import com.dinvale.modelpool.api.proto.NodeHello;
@@ -40,9 +39,6 @@ public final class LeaderCore implements AutoCloseable {
 
     /** Every node receives every revision, so the rollouts that progress within this period share one. */
     private static final long PROGRESS_PERIOD_NANOS = 200_000_000;
-    /** Two periods of the gateways' demand reports. Reports that wait longer arrive faster than they are applied. */
-    private static final long MAX_QUEUE_DELAY_NANOS = 100_000_000;
-
     /** The first {@code ModelSchema.VERSION} whose gateways read {@code ModelPolicy.rollout}. */
     private static final int ROLLOUT_SCHEMA_VERSION = 2;
 
@@ -144,13 +140,6 @@ public final class LeaderCore implements AutoCloseable {
             planner.getWorkers().getImpairments().applyReport(nodeId, message.getLinkProbeReport());
         } else if (message.hasDemandReport()) {
             planner.onDemandReport(nodeId, message.getDemandReport());
-            if (message.getDemandReport().getIntervalNanos() > 0 && host.getQueueDelayNanos() > MAX_QUEUE_DELAY_NANOS) {
-                host.sendMessage(
-                        nodeId,
-                        ControllerMessage.newBuilder()
-                                .setDemandBackoff(DemandBackoff.getDefaultInstance())
-                                .build());
-            }
         } else if (gatewayIds.contains(nodeId)) {
             planner.getRollouts().recordGatewayMessage(nodeId);
         } else {

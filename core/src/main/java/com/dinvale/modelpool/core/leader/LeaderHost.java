@@ -35,11 +35,6 @@ public interface LeaderHost {
         return 0;
     }
 
-    /** Returns for how long the message that is being delivered has waited behind other work. */
-    default long getQueueDelayNanos() {
-        return 0;
-    }
-
     /** Runs one planning round; a host may time it. */
     default void runRound(Runnable round) {
         round.run();

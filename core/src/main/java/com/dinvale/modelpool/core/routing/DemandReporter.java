@@ -15,13 +15,12 @@ import java.util.function.Consumer;
 /**
  * Tells the leader about the models that had traffic: periodically, and at once for one that has no replica. A model whose
  * requests wait for a load is in every report, so a leader that falls behind would get ever more to read. The period therefore
- * doubles when the leader asks for that, and otherwise shrinks by one tick with each report.
+ * doubles when the leader asks for that, and otherwise shrinks by a quarter with each report.
  */
 final class DemandReporter {
     private static final int MAX_EJECTIONS_PER_REPORT = 256;
 
-    /** The leader takes a gateway for silent after 12 ticks. */
-    private static final int MAX_PERIOD_TICKS = 10;
+    private static final int MAX_PERIOD_TICKS = 32;
 
     private final Scheduler scheduler;
     private final Consumer<DemandReport> leader;
@@ -81,7 +80,7 @@ final class DemandReporter {
             return;
         }
         // The leader expects the next report within twice the interval of this one.
-        periodTicks = Math.clamp(backoffRequested ? 2L * periodTicks : periodTicks - 1, 1, MAX_PERIOD_TICKS);
+        periodTicks = Math.clamp(backoffRequested ? 2L * periodTicks : periodTicks * 3 / 4, 1, MAX_PERIOD_TICKS);
         elapsedTicks = 0;
         backoffRequested = false;
         sendReport();

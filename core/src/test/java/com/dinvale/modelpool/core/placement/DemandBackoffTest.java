@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
+import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +17,7 @@ class DemandBackoffTest {
     private static final int GATEWAY_COUNT = 24;
 
     private final SimulatedPool pool = new SimulatedPool(1);
+    private final Queue<Long> postedNanos = new ArrayDeque<>();
     private long messageCostNanos;
     private long busyUntilNanos;
     private long maxQueueDelayNanos;
@@ -24,18 +27,21 @@ class DemandBackoffTest {
     private void startPool() {
         pool.addGateways(GATEWAY_COUNT);
         pool.addWorkers(20, SimulatedPool.createSpec(2, 3072, 3));
-        pool.addModels(pool.createModel("model", Priority.STANDARD, 256, 10, 1, 1));
+        pool.addModels(
+                pool.createModel("model", Priority.STANDARD, 256, 10, 1, 1).setDeadlineNanos(1000 * MILLISECOND));
         pool.waitUntilSettled();
         SimulatedClient client = new SimulatedClient(pool, Map.of("model", 2000.0));
         pool.advanceSeconds(10);
-        assertThat(client.replies.getLast().isSuccess()).isTrue();
+        assertThat(client.computeSuccessRatio()).isGreaterThan(0.5);
+        pool.queueDelayNanos = () -> postedNanos.isEmpty() ? 0 : pool.scheduler.getNanos() - postedNanos.element();
         pool.messageRunner = delivery -> {
             long delayNanos = Math.max(0, busyUntilNanos - pool.scheduler.getNanos());
             busyUntilNanos = pool.scheduler.getNanos() + delayNanos + messageCostNanos;
             maxQueueDelayNanos = Math.max(maxQueueDelayNanos, delayNanos);
             messageCount++;
+            postedNanos.add(pool.scheduler.getNanos());
             pool.scheduler.schedule(delayNanos, () -> {
-                pool.queueDelayNanos = delayNanos;
+                postedNanos.remove();
                 delivery.run();
             });
         };
@@ -61,7 +67,7 @@ class DemandBackoffTest {
                 .isBetween(1700.0, 2300.0);
 
         messageCostNanos = 0;
-        pool.advanceSeconds(4);
+        pool.advanceSeconds(7);
         assertThat(countMessagesInOneSecond()).isGreaterThan(normalCount * 9 / 10);
     }
 
@@ -77,7 +83,7 @@ class DemandBackoffTest {
                 .setDeadlineNanos(30_000_000_000L));
         fixture.rate = 20;
         fixture.waitForPhase("complete");
-        fixture.pool.queueDelayNanos = 200 * MILLISECOND;
+        fixture.pool.queueDelayNanos = () -> 200 * MILLISECOND;
         fixture.pool.advanceSeconds(5);
         AtomicInteger count = new AtomicInteger();
         fixture.pool.behaviors = version ->

@@ -27,6 +27,7 @@ import com.dinvale.modelpool.api.proto.WorkerAddress;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.VirtualScheduler;
+import com.dinvale.modelpool.core.leader.DemandBackoffRule;
 import com.dinvale.modelpool.core.leader.LeaderCore;
 import com.dinvale.modelpool.core.leader.LeaderHost;
 import com.dinvale.modelpool.core.placement.state.EventLog;
@@ -131,7 +132,7 @@ final class SimulatedPool {
 
     Consumer<ControllerMessage> gatewayMessageListener = _ -> {};
     LongSupplier receiveLagNanos = () -> 0;
-    long queueDelayNanos;
+    LongSupplier queueDelayNanos = () -> 0;
 
     /** Runs each planning round. */
     Consumer<Runnable> roundRunner = Runnable::run;
@@ -289,11 +290,6 @@ final class SimulatedPool {
         }
 
         @Override
-        public long getQueueDelayNanos() {
-            return queueDelayNanos;
-        }
-
-        @Override
         public void sendAssignment(String workerId, Assignment assignment) {
             SimulatedWorker worker = sessionsById.get(workerId);
             if (worker != null) {
@@ -432,6 +428,9 @@ final class SimulatedPool {
     }
 
     void deliverMessage(String nodeId, NodeMessage message) {
+        if (DemandBackoffRule.needsBackoff(message, queueDelayNanos.getAsLong())) {
+            new Host().sendMessage(nodeId, DemandBackoffRule.REQUEST);
+        }
         messageRunner.accept(() -> leader.onMessage(nodeId, message));
     }
 

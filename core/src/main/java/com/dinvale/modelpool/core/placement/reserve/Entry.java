@@ -66,9 +66,10 @@ final class Entry {
     /** Returns the replica of any class that the worker has for this entry; null if it has yet to be loaded. */
     @Nullable
     Replica findReplica() {
-        return node.occupancy.findReplica(replica -> !replica.getModel().isHeldCanary()
-                && replica.getModel().getName().equals(reserve.name())
-                && replica.getVersion().equals(version));
+        return node.occupancy.findReplica(
+                reserve.name(),
+                replica -> !replica.getModel().isHeldCanary()
+                        && replica.getVersion().equals(version));
     }
 
     boolean isReady() {

@@ -228,10 +228,12 @@ final class FreeCapacitySearch {
     /** A reserve pins any version in service rather than load one, but never a canary. */
     private @Nullable Replica findUnpinnedReplica(Node node) {
         Replica sameVersion = node.occupancy.findReplica(
+                model.getName(),
                 replica -> replica.getModel() == model && replica.getVersion().equals(version));
         return sameVersion != null || rollout
                 ? sameVersion
                 : node.occupancy.findReplica(
+                        model.getName(),
                         replica -> replica.getModel() == model && replica.isInService() && !replica.isRetiring());
     }
 

@@ -365,8 +365,7 @@ final class LayoutSearch {
             for (Node node : layout.getNodes()) {
                 Capacity capacity = new Entry(node, reserve).computeCapacity();
                 if (capacity.fitsReplica() || changedNodes.contains(node)) {
-                    boolean loaded = node.occupancy.hasReplica(
-                            replica -> replica.getModel().getName().equals(reserve.name()));
+                    boolean loaded = !node.occupancy.getReplicas(reserve.name()).isEmpty();
                     nodesByRank
                             .computeIfAbsent(
                                     (capacity.spareSlots() < evenSlots ? 2 : 0) + (loaded ? 0 : 1),

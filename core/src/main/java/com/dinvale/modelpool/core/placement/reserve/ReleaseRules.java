@@ -37,8 +37,11 @@ final class ReleaseRules {
         return !replica.isOutdated()
                 ? null
                 : state.getOccupancy(replica.getWorker())
-                        .findReplica(other ->
-                                other.getModel() == replica.getModel() && other.isPinned() && !other.isOutdated());
+                        .findReplica(
+                                replica.getModel().getName(),
+                                other -> other.getModel() == replica.getModel()
+                                        && other.isPinned()
+                                        && !other.isOutdated());
     }
 
     /** Evicts the versions that are not in service, and canaries that must move; pinned ones only from a satisfied reserve. */

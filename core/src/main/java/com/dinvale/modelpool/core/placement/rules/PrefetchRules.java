@@ -193,7 +193,7 @@ public final class PrefetchRules {
         Occupancy occupancy = state.getOccupancy(worker);
         return worker.allowsRuntime(model.getRollout().getTargetVersion())
                 && occupancy.canFit(model, Replica::isPinned)
-                && (occupancy.getSharedSlots() > 0 || occupancy.hasReplica(replica -> replica.getModel() == model));
+                && (occupancy.getSharedSlots() > 0 || occupancy.hasReplicaOf(model));
     }
 
     private boolean hasFreeSpace(WorkerState worker, ApprovedArtifact artifact) {
@@ -250,7 +250,7 @@ public final class PrefetchRules {
 
     /** A successor prefers its predecessor's worker. Otherwise this is the cost of a standby load, and then the emptier cache. */
     private double computeCost(ReplicaRequest request, Occupancy occupancy, long freeBytes) {
-        double cost = occupancy.hasReplica(replica -> replica.getModel() == request.model())
+        double cost = occupancy.hasReplicaOf(request.model())
                 ? -COSTS.load()
                 : CandidateScorer.computeFitCost(state, request, occupancy);
         return cost

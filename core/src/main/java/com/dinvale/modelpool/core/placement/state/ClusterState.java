@@ -57,6 +57,7 @@ public final class ClusterState {
     private Round round = Round.NONE;
     private int remainingLoadCount;
     private long searchNanos;
+    private long searchLimitNanos = WORK.roundNanos();
 
     public ClusterState(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -351,7 +352,7 @@ public final class ClusterState {
 
     /** Returns whether this round may rank the workers for another load. */
     public boolean hasSearchTime() {
-        return searchNanos < WORK.roundNanos();
+        return searchNanos < searchLimitNanos;
     }
 
     /** Only searches use up a round's time. Otherwise the time to visit the models of a large pool would leave none for loads. */
@@ -373,7 +374,10 @@ public final class ClusterState {
         isolatedGateways = gatewayIds;
     }
 
+    /** The searches get as long as the leader has spent on other things since the last round, so late rounds load no less. */
     void startRound() {
+        searchLimitNanos =
+                Math.clamp(getNanos() - round.startNanos() - searchNanos, WORK.roundNanos(), WORK.retryNanos());
         round = round.createNext(occupancies, getNanos());
         remainingLoadCount = WORK.loadsPerRound();
         searchNanos = 0;

@@ -198,6 +198,10 @@ public final class Occupancy {
         return null;
     }
 
+    public boolean hasReplicaOf(ModelState model) {
+        return findReplica(model.getName(), replica -> replica.getModel() == model) != null;
+    }
+
     public boolean hasReplica(Predicate<Replica> filter) {
         return findReplica(filter) != null;
     }

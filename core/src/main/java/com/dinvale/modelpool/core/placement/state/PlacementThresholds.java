@@ -8,7 +8,7 @@ public final class PlacementThresholds {
     public static final double SLOT_TOLERANCE = 1e-6;
 
     /** A gateway that the leader has asked to back off joins at most this many windows in one report. */
-    private static final int MAX_WINDOWS_PER_REPORT = 10;
+    private static final int MAX_WINDOWS_PER_REPORT = 32;
 
     public static final Liveness LIVENESS = new Liveness(
             /* heartbeatNanos= */ 250 * MILLISECOND,
@@ -190,11 +190,11 @@ public final class PlacementThresholds {
     /**
      * How much work planning may cause.
      *
-     * @param roundNanos the period of planning rounds, and the time that the searches of one round may take
+     * @param roundNanos the period of planning rounds, and the time that the searches of a punctual round may take
      * @param loadsPerRound bounds the duration of a round
      * @param sampleSize feasible workers among which a search for few loads chooses, so that its cost does not grow with the pool
      * @param victimSampleSize the standby and idle replicas of one worker among which a victim is chosen
-     * @param retryNanos least delay after a search that found no worker, and the period of background planning
+     * @param retryNanos least delay after a search that found no worker, the period of background planning, and the longest time for a late round's searches
      * @param retryNanosPerVisit failed searches visit at most one worker per this time, so they never use up the rounds
      * @param prefetchVisitsPerRound the workers and copies that one round visits to plan prefetches
      * @param prefetchScansPerPass the models after this many with missing copies are planned when those are done
