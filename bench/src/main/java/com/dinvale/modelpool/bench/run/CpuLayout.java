@@ -27,7 +27,25 @@ final class CpuLayout {
     /** Above this many payload bytes per second, the relaying roles get two further CPUs each. */
     private static final double HIGH_BYTE_RATE = 100e6;
 
+    /** From this many workers on, each role gets CPUs of its own by default. */
+    static final int MIN_WORKERS_TO_PIN = 100;
+
+    /** From this many requests per second on, fewer workers compete with the relaying roles for the CPUs too. */
+    private static final double HIGH_REQUEST_RATE = 10_000;
+
+    /** The generator, proxies and gateways use this share of the CPU time of {@code ledger-scale}. */
+    private static final double RELAY_CPU_SHARE = 0.4;
+
     private CpuLayout() {}
+
+    /** Returns whether {@code workload} has few workers and so many requests that each gateway needs several CPUs. */
+    static boolean needsRelayCpus(Workload workload) {
+        return workload.getScenario().pool().workers() < MIN_WORKERS_TO_PIN
+                && workload.getScenario().traffic().stream()
+                                .mapToDouble(Traffic::computePeakRate)
+                                .sum()
+                        >= HIGH_REQUEST_RATE;
+    }
 
     /**
      * Returns CPU lists by node id, role or {@link #GENERATOR}; empty if {@code allowedCpus} are too few to divide.
@@ -49,6 +67,9 @@ final class CpuLayout {
                 && !cpusPerWorker
                 && allowedCpus.size() < Math.max(MIN_CPUS_TO_PIN, 3 * pool.gateways())) {
             return Map.of();
+        }
+        if (gatewayCpuCount == null && !cpusPerWorker && needsRelayCpus(workload)) {
+            return divideRelaysFromWorkers(allowedCpus, proxies);
         }
         spareCount -= cpusPerWorker ? slotCount : 0;
         boolean large = spareCount >= (cpusPerWorker ? 4 * pool.gateways() + 6 : 6 * pool.gateways());
@@ -89,6 +110,22 @@ final class CpuLayout {
         return sets;
     }
 
+    /** Makes two sets, because a set for each role would leave too many CPUs idle (journal/jvm-options-at-high-rates.md). */
+    private static Map<String, String> divideRelaysFromWorkers(List<Integer> allowedCpus, boolean proxies) {
+        Deque<Integer> cpus = new ArrayDeque<>(allowedCpus);
+        String relayCpus = takeCpus(cpus, (int) Math.round(RELAY_CPU_SHARE * allowedCpus.size()));
+        String remainingCpus = takeCpus(cpus, cpus.size());
+        Map<String, String> sets = new HashMap<>();
+        sets.put(GENERATOR, relayCpus);
+        if (proxies) {
+            sets.put(LocalProxies.ROLE, relayCpus);
+        }
+        sets.put(NodeRole.GATEWAY.getLabel(), relayCpus);
+        Stream.of(NodeRole.CONTROLLER, NodeRole.STORE, NodeRole.WORKER)
+                .forEach(role -> sets.put(role.getLabel(), remainingCpus));
+        return sets;
+    }
+
     private static String takeCpus(Deque<Integer> cpus, int count) {
         return IntStream.range(0, count)
                 .mapToObj(index -> cpus.remove().toString())
@@ -96,6 +133,10 @@ final class CpuLayout {
     }
 
     static String describeLayout(Map<String, String> sets) {
+        if (sets.containsKey(NodeRole.GATEWAY.getLabel())) {
+            return "pinned CPUs: generator, proxies and gateways together " + countCpus(sets, GENERATOR)
+                    + ", the other roles together " + countCpus(sets, NodeRole.WORKER.getLabel());
+        }
         return "pinned CPUs: "
                 + Stream.of(
                                 GENERATOR,
@@ -104,8 +145,11 @@ final class CpuLayout {
                                 "gateway-0",
                                 sets.containsKey("worker-0") ? "worker-0" : "worker")
                         .filter(sets::containsKey)
-                        .map(key -> key.replaceFirst("(.*)-0", "each $1") + " "
-                                + String.valueOf(sets.get(key)).split(",", -1).length)
+                        .map(key -> key.replaceFirst("(.*)-0", "each $1") + " " + countCpus(sets, key))
                         .collect(Collectors.joining(", "));
+    }
+
+    private static int countCpus(Map<String, String> sets, String key) {
+        return String.valueOf(sets.get(key)).split(",", -1).length;
     }
 }

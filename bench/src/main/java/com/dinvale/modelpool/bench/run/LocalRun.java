@@ -49,7 +49,6 @@ import org.jspecify.annotations.Nullable;
 public final class LocalRun {
     private static final int MIN_WARM_UP_SECONDS = 20;
     private static final int MAX_WARM_UP_SECONDS = 60;
-    private static final int MIN_WORKERS_TO_PIN = 100;
 
     private final BenchSettings settings;
     private final Options options;
@@ -144,7 +143,8 @@ public final class LocalRun {
                                 options.pinCpus,
                                 options.gatewayCpuCount != null
                                         || workload.withholdsCpu()
-                                        || pool.workers() >= MIN_WORKERS_TO_PIN
+                                        || pool.workers() >= CpuLayout.MIN_WORKERS_TO_PIN
+                                        || CpuLayout.needsRelayCpus(workload)
                                         || (burn && sizeScale == 1))
                 ? CpuLayout.divideCpus(
                         Machine.listAllowedCpus(), workload, burn, protocol == Protocol.PROXY, options.gatewayCpuCount)

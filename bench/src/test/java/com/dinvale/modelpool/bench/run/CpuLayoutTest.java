@@ -8,6 +8,7 @@ import com.dinvale.modelpool.bench.scenario.ScenarioFile;
 import com.dinvale.modelpool.bench.scenario.Workload;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +41,16 @@ class CpuLayoutTest {
             int cpuCount, String scenario, double scale, String compute, Integer gatewayCpuCount, String expected) {
         assertThat(CpuLayout.describeLayout(divideCpus(cpuCount, scenario, scale, compute, gatewayCpuCount)))
                 .endsWith(expected);
+    }
+
+    @Test
+    void fewWorkersAtAHighRequestRateShareNoCpuWithTheRelayingRoles() {
+        Map<String, String> sets = divideCpus(12, "ledger-scale", 0.25, "wait", null);
+
+        assertThat(Stream.of("generator", "proxy", "gateway").map(sets::get)).containsOnly("0,1,2,3,4");
+        assertThat(Stream.of("controller", "store", "worker").map(sets::get)).containsOnly("5,6,7,8,9,10,11");
+        assertThat(CpuLayout.describeLayout(sets))
+                .endsWith("generator, proxies and gateways together 5, the other roles together 7");
     }
 
     @Test

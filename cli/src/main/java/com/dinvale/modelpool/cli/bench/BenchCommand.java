@@ -44,7 +44,7 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--pin-cpus",
             negatable = true,
             description =
-                    "Give the generator, controllers and gateways CPUs of their own (default: from 100 workers, and with burn at real sizes).")
+                    "Give the generator, controllers and gateways CPUs of their own (default: from 100 workers or 10,000 requests/s, and with burn at real sizes).")
     @Nullable
     Boolean pinCpus;
 
