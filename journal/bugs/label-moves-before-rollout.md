@@ -21,5 +21,6 @@ Revoking the halted digest dropped the label; it now returns to the former diges
 the former digest while that lost its replicas.
 
 **Open.** Beside a held canary above 0%, the candidate gets no request with the label during its canary stage. If every client names the label, it passes that stage like an idle model.
+A label also remembers only one former digest, so it gets `NO_CAPACITY` after a return by two versions.
 
 **Test.** `LabelRolloutTest`, whose `failingVersionFailsNoRequestBesideAHeldCanary` is expected to fail.
