@@ -1,7 +1,7 @@
-# A newcomer's trial of the manual
+# Newcomers' trials of the manual
 
 A language model that had not seen the project played the reader. It used only the README, `docs/`, `examples/` and `--help`, and read
-the code afterwards. This is one trial, and a model reads far faster than a person, so the times are mostly those of the commands. The eight
+the code afterwards. The sections up to "Left open" describe the first of two trials. A model reads far faster than a person, so the times are mostly those of the commands. The eight
 CPUs were shared with other work: they were 27% idle before the second attempt below, and 1% idle during it.
 
 ## Tasks
@@ -51,6 +51,36 @@ The Pool page showed that `duplicate-finder` got `QUOTA_EXCEEDED` for 12.4 of 20
 
 - `describe` reported `capacity: ... the demand needs 6.3 slots and its replicas can get 10.0`, which names no cause.
 - Three requests of attempt 1 got `MODEL_FAILED` during the rollout, while `describe` showed `Last error: none`. The cause is unknown.
-- The README's results use *floor* and *bound* without defining them, and the guarantees use *in service* and *proven* without a link.
-- These passages are still hard to follow on a first reading: "Models without requests" in the rollouts page, the last two paragraphs of
-  "Archives" in the runtimes page, the last two of the inference page's limits, and "Old disks that are unsafe" in the controllers page.
+- The README's results use *floor* and *bound* without defining them.
+
+## The second trial
+
+Another language model, also new to the project, followed the same rules on eight shared CPUs. It did not read the performance page.
+
+| Task | Result |
+|---|---|
+| The README's commands, with another directory | They worked, in 97 s including the build. |
+| Deploy two versions of a scikit-learn random forest | Both deployed at the first attempt. Through `tritonclient`, version 2 gave exactly the library's probabilities for all 178 rows. The answers of version 1 were not checked, because the training environment lacked `tritonclient`. |
+| Protect it with a reserve | One attempt: 911 of 914 requests got a result, and 3 got `DEADLINE`. |
+| Diagnose a staged incident in the console | 15 s and three pages, of which Pool and History sufficed. |
+| The examples of the pages on tenants, the proxy, Python and pipelines | They worked, with the findings below. The proxy used other ports, the pipeline called stand-in models, and the environment was a virtual environment. The tenants' flood, `conda-pack` and `examples/receipt` were not run. |
+
+For 40 requests/s, 500 ms, a failure share of 0.25 and a utilization of 0.85, `plan` gave 2 slots and 3 replicas, on four workers with two slots each.
+The model got 30 requests/s for 30 s. After 6 s, a model of 100 ms got 120 requests/s, of which 76% were refused. After 15 s, a worker
+with a pinned replica was killed. The three misses were in the 5 s around that kill, and the worst p99 of any 5 s was 399 ms.
+
+In the incident, `tax-code` got `NO_CAPACITY` for 14 of 33 requests/s, because `admin` had set its `max_replicas` to 1 in revision 4, 20 s before
+the search began. The remedy is to remove that key.
+
+| Finding | Fix |
+|---|---|
+| The proxy's example gets 401 on a local cluster, where the undefined `$KEY` is empty. | The page defines it, and says when to leave the header out. |
+| After the tenants' example, `modelpool infer` gets `UNAUTHENTICATED`, and the page did not name `--key-file`. | It does now, and defines `GATEWAY`, `request.json` and the empty tenant of `usage`. |
+| A Python class that declares an `FP32` output returns `FP64` if its weights are `float64`. | The Python page says so. |
+| The console's page did not list the problem `max_replicas`. | It does now. |
+| The dispatch page implied that a critical model is limited to half of a gateway's requests only when the gateway is full. That limit always applies. | Corrected. |
+| *Token* (tenants), `model_us` (pipelines), *permanent processes* and *leases* (runtimes), and *in service* and *proven* (guarantees) had no definition. | Each is defined, linked or replaced. |
+| 38 sentences could not be followed: 5 each in the pages on tenants and runtimes, 4 each on rollouts and the proxy, 3 each on quotas and inference, and 14 in ten other pages. | 35 are rewritten, as are the four passages that the first trial had found hard. |
+
+Three sentences remain hard: the proxy's pause for a slow gateway, the inference page's time limit for a body, and what
+`prefetch.pending_bytes` counts in a pool of over 1,000 models.
