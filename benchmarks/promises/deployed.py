@@ -52,7 +52,10 @@ def create_pool(cluster: Cluster) -> None:
             if name != "critical":
                 entries[name]["reserve"]["slots"] = 0.5
     cluster.change_pool("create", "", lambda pool: pool.update(entries))
+    wait_for_reserves(cluster)
 
+
+def wait_for_reserves(cluster: Cluster) -> None:
     def has_reserves() -> bool:
         names = [key.split()[0] for key in sample_replicas(cluster)]
         return all(names.count(name) >= model.reserved_replicas for name, model in MODELS.items())
@@ -66,7 +69,7 @@ def start_proxy(cluster: Cluster) -> Iterator[tuple[int, int]]:
     with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
         ports = first.getsockname()[1], second.getsockname()[1]
     options = [f"--dir={cluster.directory}", f"--http-port={ports[0]}", f"--grpc-port={ports[1]}"]
-    with (cluster.directory / "logs/proxy.log").open("w") as log:
+    with (cluster.directory / "logs/proxy.log").open("a") as log:
         process = subprocess.Popen([cluster.installation / "bin/modelpool", "proxy", *options], stdout=log, stderr=log)
     probe = ["curl", "--silent", "--fail", "--noproxy", "*", f"http://127.0.0.1:{ports[0]}/v2/health/ready"]
     try:
@@ -216,13 +219,18 @@ CHECKS: dict[str, Check] = {
 }
 
 
-def record_run(cluster: Cluster, seed: int) -> None:
-    create_pool(cluster)
+def create_keys(cluster: Cluster) -> dict[str, str]:
     keys = {}
     for name in KEY_WEIGHTS:
         path, models = cluster.directory / f"{name}.key", "critical" if name == "narrow" else "*"
         cluster.run_modelpool("keys", "create", name, "--models", models, "--secret-file", path)
         keys[name] = path.read_text().strip()
+    return keys
+
+
+def record_run(cluster: Cluster, seed: int) -> None:
+    create_pool(cluster)
+    keys = create_keys(cluster)
     with start_proxy(cluster) as ports, ThreadPoolExecutor() as executor:
         generator = LoadGenerator(cluster, ports, keys, random.Random(seed))
         load = executor.submit(asyncio.run, generator.generate_load())

@@ -96,7 +96,7 @@ def create_photo(generator: random.Random) -> tuple[bytes, list[float]]:
 @dataclass
 class LoadGenerator:
     cluster: Cluster
-    proxy_ports: tuple[int, int]  # REST, gRPC
+    proxy_ports: tuple[int, int]  # REST, gRPC; may be replaced while the load runs
     keys: dict[str, str]
     generator: random.Random
     stop: threading.Event = field(default_factory=threading.Event)
@@ -167,7 +167,7 @@ class LoadGenerator:
         """Sends Poisson arrivals until stop is set: three quarters through the proxy, and half over gRPC."""
         gateways, requests = self.cluster.list_nodes("gateway"), self.cluster.history.requests
         rates = [model.offered_rate for model in MODELS.values()]
-        clients: dict[tuple[str, bool, bool], Any] = {}
+        clients: dict[tuple[str, tuple[int, int], bool, bool], Any] = {}
         scheduled = time.monotonic()
         async with asyncio.TaskGroup() as tasks:
             while not self.stop.is_set():
@@ -179,7 +179,7 @@ class LoadGenerator:
                 request.key = self.generator.choices(list(KEY_WEIGHTS), list(KEY_WEIGHTS.values()))[0]
                 request.uses_http2 = self.generator.random() < 0.5
                 requests.append(request)
-                route = (target, request.uses_http2, model == "critical")
+                route = (target, self.proxy_ports, request.uses_http2, model == "critical")
                 if route not in clients:
                     clients[route] = self.create_client(target, request.uses_http2)
                 tasks.create_task(self.send_request(request, clients[route]))

@@ -44,18 +44,24 @@ def change_policy(scenario: Scenario, wait_seconds: float) -> None:
     time.sleep(wait_seconds)
 
 
+def replace_node(cluster: Cluster, node: str, installation: Path) -> None:
+    """Stops node with SIGTERM, starts it from installation, and waits until it is ready."""
+    entry = cluster.nodes[node]
+    command = [argument.replace(str(cluster.installation), str(installation)) for argument in entry["command"]]
+    if command == entry["command"]:
+        raise RuntimeError(f"the command of {node} does not name {cluster.installation}: {command}")
+    entry["command"] = command
+    with cluster.inject_fault("terminate", [node]):
+        pass
+
+
 def replace_nodes(scenario: Scenario, installation: Path, roles: list[str]) -> None:
     """Changes the policy after every second node, and halfway through a role also while only gateways relay it."""
     cluster = scenario.cluster
     for role in roles:
         nodes = cluster.list_nodes(role)
         for index, node in enumerate(nodes):
-            entry = cluster.nodes[node]
-            command = [argument.replace(str(cluster.installation), str(installation)) for argument in entry["command"]]
-            if command == entry["command"]:
-                raise RuntimeError(f"the command of {node} does not name {cluster.installation}: {command}")
-            entry["command"] = command
-            scenario.hold_fault("terminate", [node], 0)
+            replace_node(cluster, node, installation)
             time.sleep(2)
             if index == (len(nodes) - 1) // 2:
                 with cluster.inject_fault("cut-controllers", scenario.workers):
