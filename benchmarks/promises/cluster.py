@@ -48,6 +48,8 @@ class Cluster:
         self.nodes: dict[str, dict[str, Any]] = {node["id"]: node for node in manifest["nodes"]}
         self.token = Path(manifest["admin_token_file"]).read_text().strip()
         self.leader = "controller-0"
+        self.change_lock: contextlib.AbstractContextManager[object] = contextlib.nullcontext()
+        self.tenants: list[dict[str, Any]] = []
         self.tls_directory = directory / "tls"
         self.tls_context: ssl.SSLContext | None = None
         if self.tls_directory.exists():
@@ -125,14 +127,19 @@ class Cluster:
             revision, pool = current
             edit(pool)
             path = "/v1/pool" + {"approve": "?reapprove", "delete": "?prune"}.get(kind, "")
-            status, body = self.call_http(controller, path, json.dumps({"models": list(pool.values())}), revision, 8)
+            pool_file = {"models": list(pool.values())} | ({"tenants": self.tenants} if self.tenants else {})
+            status, body = self.call_http(controller, path, json.dumps(pool_file), revision, 8)
             if status == 200:
                 change.acknowledged, change.revision = time.monotonic(), json.loads(body)["revision"]
             elif status not in (0, 412, 503) and not (kind == "approve" and self.is_capacity_refusal(status, body)):
                 raise RuntimeError(f"{kind} {value}: status {status}, {body}")
             return status == 200
 
-        wait_until(f"acknowledgement of {kind} {value}", attempt_change)
+        def attempt_locked_change() -> bool:
+            with self.change_lock:
+                return attempt_change()
+
+        wait_until(f"acknowledgement of {kind} {value}", attempt_locked_change)
 
     def is_capacity_refusal(self, status: int, body: str) -> bool:
         """Whether a reply refuses a reserve, while half of the workers are out, as it may for a larger artifact."""

@@ -25,6 +25,9 @@ class Request:
     def path(self) -> str:
         return f"/v2/models/{self.model}/infer"
 
+    def build_headers(self) -> dict[str, str]:
+        return {}
+
     def build_body(self) -> str:
         tensor = {"name": "input", "datatype": "BYTES", "shape": [1], "data": [self.payload]}
         return json.dumps({"id": self.payload, "inputs": [tensor]})
@@ -85,6 +88,7 @@ class History:
     placement_samples: list[Sample] = field(default_factory=list)  # Counts of events after each fault of the leader.
     power_ups: list[Interval] = field(default_factory=list)  # Each outage, with what the disk held after it.
     recovery_samples: list[Sample] = field(default_factory=list)  # From a fault to the next acknowledged change.
+    usage_samples: list[Sample] = field(default_factory=list)
     load_averages: list[float] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
 

@@ -30,6 +30,7 @@ class Http2Connection:
     async def exchange_request(self, request: Request, address: str) -> None:
         stream_id = self.state.get_next_available_stream_id()
         headers = [(":method", "POST"), (":scheme", "http"), (":authority", address), (":path", request.path)]
+        headers += request.build_headers().items()
         self.state.send_headers(stream_id, [*headers, ("content-type", "application/json")])
         self.state.send_data(stream_id, request.build_body().encode(), end_stream=True)
         self.writer.write(self.state.data_to_send())

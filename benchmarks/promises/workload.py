@@ -67,6 +67,7 @@ async def exchange_request(request: Request, address: str, idle_connections: lis
     try:
         body = request.build_body()
         head = f"POST {request.path} HTTP/1.1\r\nHost: {address}\r\nContent-Length: {len(body)}"
+        head += "".join(f"\r\n{name}: {value}" for name, value in request.build_headers().items())
         writer.write(f"{head}\r\n\r\n{body}".encode())
         status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
         request.headers = {name.lower(): value.strip() for name, value in (line.split(":", 1) for line in lines)}
