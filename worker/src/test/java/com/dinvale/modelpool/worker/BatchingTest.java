@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.worker;
 
 import static com.dinvale.modelpool.worker.WorkerFixture.TIMEOUT;
+import static com.dinvale.modelpool.worker.WorkerFixture.readCpuNanos;
 import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -271,10 +272,5 @@ class BatchingTest {
                             .equals("java\n"))
                     .hasSizeGreaterThanOrEqualTo(3);
         }
-    }
-
-    private static long readCpuNanos(long pid, int threadId) {
-        return Long.parseLong(
-                ProcessTree.readFile(pid, "task/" + threadId + "/schedstat").split(" ", -1)[0]);
     }
 }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.worker;
 
+import static com.dinvale.modelpool.worker.WorkerFixture.readCpuNanos;
 import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -297,8 +298,12 @@ class SharedProcessTest {
                 .containsOnly(Refused.Cause.NOT_APPROVED);
         worker.sendRequest("other", createShape(10)).join().requireOutput();
         assertThat(worker.countBusySlots()).isZero();
-        // A detached thread exits when its operator ends.
-        assertThat(ProcessTree.listThreads(process.pid())).containsAll(operatorThreadIds);
+        for (int threadId : operatorThreadIds) {
+            long cpuNanos = readCpuNanos(process.pid(), threadId);
+            waitUntil(
+                    "the multiplication to continue after the other model's reply",
+                    () -> readCpuNanos(process.pid(), threadId) > cpuNanos + 5_000_000);
+        }
         assertThat(worker.listProcesses()).containsExactly(process);
     }
 

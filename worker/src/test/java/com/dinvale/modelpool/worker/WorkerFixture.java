@@ -31,6 +31,7 @@ import com.dinvale.modelpool.core.slots.DispatchEndpoint;
 import com.dinvale.modelpool.core.slots.ExecutionTime;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import com.dinvale.modelpool.core.slots.RequestOutcome;
+import com.dinvale.modelpool.runtime.ProcessTree;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.worker.process.ArtifactImage;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
@@ -180,6 +181,12 @@ final class WorkerFixture implements AutoCloseable {
         } catch (IOException e) {
             return "";
         }
+    }
+
+    /** Returns 0 if the thread has exited. */
+    static long readCpuNanos(long pid, int threadId) {
+        String schedstat = ProcessTree.readFile(pid, "task/" + threadId + "/schedstat");
+        return schedstat.isEmpty() ? 0 : Long.parseLong(schedstat.split(" ", -1)[0]);
     }
 
     /** Ends the call in {@code request} with {@code failure}, or if that is empty with its own inputs as the result. */
