@@ -22,6 +22,7 @@ The suites of `worker`, `controller`, `artifact`, `transport`, `runtime` and `la
 | No sample of `ProgramMeter` falls between the exit of a spinning child and the reply (failed in 1 of 4 runs) | The child outlives the request |
 | No thread exits while `/proc` is read, and `/proc/net/tcp` lists a socket once | Both are tolerated |
 | Four changes reach 4,000 workers before the planner starts, 4 s into the term (failed in 2 of 4 runs) | The test's workers also read the excerpt in an assignment |
+| The loop of `StandbyLinksTest` never stalls for its heartbeat period of 0.5 s (failed in 1 of 50 runs with stalls of up to 0.8 s) | A period of 2.5 s; the product has 10 s |
 | A released ephemeral port is still free later | `TestPorts` |
 | An `fsync` takes less than an election timeout, while other suites write | The controllers' tests keep their files in memory (`MemoryTempDirFactory`) |
 

@@ -29,7 +29,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class StandbyLinksTest implements LeaderLink.Listener {
 
-    private static final long PERIOD_NANOS = 500_000_000;
+    /** A stall of the loop for one period ends a standby link, whose heartbeat then looks unanswered. */
+    private static final long PERIOD_NANOS = 2_500_000_000L;
 
     private final NodeLoop loop = new NodeLoop("test");
     private final Transport transport = new Transport(loop, Security.LOOPBACK);
