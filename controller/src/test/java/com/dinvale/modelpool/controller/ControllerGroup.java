@@ -114,10 +114,15 @@ final class ControllerGroup implements AutoCloseable {
                 "a bootstrap",
                 () -> sendRequest(ids[0], "POST", "/v1/bootstrap", "").statusCode() == 200);
         long revision = writeValue(ids[0], value);
-        waitUntil(
-                "equal logs",
-                () -> getJson(ids[0], "/v1/members").findValues("revision").stream()
-                        .allMatch(node -> node.asLong() == revision));
+        // A member can report its stop only on an open link, and a dial that has failed is repeated after a backoff.
+        for (String id : ids) {
+            waitUntil(
+                    id + " to see equal logs on all members",
+                    () -> getJson(id, "/v1/members").findValues("revision").stream()
+                                    .filter(node -> node.asLong() == revision)
+                                    .count()
+                            == ids.length);
+        }
     }
 
     void stopControllers(String... ids) {
@@ -185,11 +190,15 @@ final class ControllerGroup implements AutoCloseable {
 
     private JsonNode retryRequest(String id, String method, String path, String body) {
         AtomicReference<HttpResponse<String>> response = new AtomicReference<>();
-        waitUntil(
-                method + " " + path + " at " + id,
-                () -> response.updateAndGet(_ -> sendRequest(id, method, path, body))
-                                .statusCode()
-                        != 503);
+        try {
+            waitUntil(
+                    method + " " + path + " at " + id,
+                    () -> response.updateAndGet(_ -> sendRequest(id, method, path, body))
+                                    .statusCode()
+                            != 503);
+        } catch (AssertionError e) {
+            throw new AssertionError("the last reply was " + response.get().body(), e);
+        }
         assertThat(response.get().statusCode()).as(response.get().body()).isEqualTo(200);
         return JsonMapper.shared().readTree(response.get().body());
     }
