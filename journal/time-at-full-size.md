@@ -129,3 +129,72 @@ A second run of 60 s without faults compared collectors side by side, on six gat
 
 I had expected ZGC to remove those misses. In the same run, workers with C1's profiles and C2 after 6,000 calls used 11.2 s of CPU time per host in 24 s, against 13.3 s (45 hosts each, after about two minutes
 of load). Their totals since the start were about equal, so the compilation had only just paid for itself.
+
+## The release
+
+Three more runs had the layout with 36 gateways, on 728 to 734 cores: five for each gateway, seven for each generator with its three proxies, and four for two workers. The controllers had four, and six in the last run.
+Each run got new hosts, so the stolen time differs, and it moves the critical models' figures more than the changes do. Each figure is from one run.
+
+| | aa04baa8, seed 51 | 87dd4b23 and the workers' JIT options, seed 52 | f76bccbf, seed 53 |
+|---|---|---|---|
+| What changed | | [Backoff](demand-backoff.md), first form; [JVM options](jvm-options-at-high-rates.md) | Backoff on arrival; search time; the fixes of tenants and labels |
+| Cores that the hypervisors withheld | 63 | 52 | **97** |
+| Receipts in time in the first 75 s; in all | 97.69%; 90.1% | 99.94%; 98.98% | 99.24%; 95.75% |
+| Receipt p99 in the first 75 s, ms | Over 1% missed | 97 | 166 |
+| Fast models in time | 68.3% | 92.1% | 79.8% |
+| Shared models in time | 97.8% | 97.8% | 98.8% |
+| Customers' models in time | 78.5% | 80.2% | 99.92% |
+| Invoices/s with a tenth of the workers down; without a zone | 5,990; 3,724 | 6,002; 4,361 | 6,030; 3,155 |
+| The new leader plans after, s | 15.5 | 11.8 | 5.4 |
+| Changes acknowledged; p50; p99, s | 456; 0.90; never | 788; 0.39; 24.7 | 791; 0.40; 5.3 |
+| Median young collection of six gateways, ms | 23 | 11 | 11 |
+| Goals met, of 17 | 1 | 1 | 2 |
+| Promises violated | P1, P2, P3, P6, P8 | P2, P3, P6, P8 | P2, P3, P6, P8 |
+
+The P1 of the first run is 74 `INVALID` replies, the first ones for one customer's model, while 20 changes hung in the overloaded leader. I did not trace them; a deletion that
+took effect without an acknowledgement would explain it. The third run is worse than the second for the critical models. It had twice the stolen time, and was already worse before the surge,
+but a regression between the two commits is not excluded.
+
+### The table for f76bccbf
+
+The limits are counted as above.
+
+| Requests | In time | Typical (limit), ms | Client and proxy + gateway and links + queue + model | Slowest 1% (limit), ms | The same parts |
+|---|---|---|---|---|---|
+| Receipts | 95.75% | 60 (36) | 11 + 18 + 0 + 31 | 178 (56) | 48 + 96 + 2 + 32 |
+| Invoices | 82.4% | 282 (107) | 17 + 57 + 106 + 102 | 1,866 (148) | 54 + 507 + 1,202 + 103 |
+| Fast models | 79.8% | 19 (5) | 9 + 9 + 0 + 2 | 58 (5) | 37 + 19 + 1 + 2 |
+| Shared models | 98.8% | 31 (9) | 11 + 13 + 1 + 6 | 409 (9) | 109 + 209 + 85 + 7 |
+| Customers' models | 99.92% | 32 (9) | 12 + 14 + 0 + 6 | 1,129 (100) | 193 + 238 + 690 + 8 |
+
+| Phase | Loads | Limit, s | Half; 90%; last, s | Waiting for the order + for the artifact + in the load, s | Why the last were last |
+|---|---|---|---|---|---|
+| Surge, invoices | 122 | 3 | 3.2; 5.7; 40.3 | 0.3 + 0.1 + 3.0 | A fault: their workers were paused during the load |
+| A tenth of the workers fail, receipts | 17 | 3 | 4.5; 4.5; 4.7 | 0.9 + 0.0 + 3.0 | Waiting: a pause is noticed later than a crash |
+| The same, shared models | 142 | 3 | 7.5; 10.9; 37.9 | 2.5 + 1.5 + 3.0 | Waiting for their order. These include loads for new demand |
+| The leader's zone is cut off, receipts | 15 | 3 | 17.6; 39.0; 39.6 | 14.3 + 0.1 + 3.0 | Waiting: the last are moves back to the zone, which returned after 35 s |
+| The same, shared models | 323 | 3 | 21.2; 34.9; 42.7 | 15.9 + 1.1 + 3.0 | Waiting for the new leader, whose loop was about 80% busy in code that was still being compiled |
+
+| Machines, seconds 25 to 55, percent | Computing | Sending | On disk | Withheld by the hypervisor | Waiting for requests |
+|---|---|---|---|---|---|
+| Generators and proxies | 20 | 23 | 0 | 15 | 41 |
+| Gateways | 19 | 31 | 0 | 14 | 36 |
+| Workers | 12 | 21 | 0 | 14 | 54 |
+| Controllers | 11 | 7 | 0 | 5 | 78 |
+
+The mean cores of the processes were 44 for gateways, 40 for workers, 35 for proxies, 29 for model processes, 20 for generators and 4.7 for controllers. Without the
+generators, that is about 650 offered requests a second for each core.
+
+### What stands in the way now
+
+1. **Gateways without CPU time.** Ten of the 36 gateways' hosts lost a fifth to a half of their time to the hypervisor, and the busiest thread of a gateway waited for a CPU 40% of the time.
+   A fast request has no time to be repeated elsewhere. The pool still does not shed other work for that wait ([gateway-pressure.md](gateway-pressure.md)).
+2. **One routing thread for each gateway,** at about 200 µs per request on these hosts. After the cut, each gateway gets 4,200 requests/s. Half of that thread's time is in Netty, TLS and system calls.
+3. **A new leader is cold.** It has never run the planner, and replaces the lost reserves 10 s or more later than a warm one would.
+
+## Real partitions and a power loss
+
+The smallest pool with three zones of several workers is `ledger-scale` at scale 0.05: nine workers of eight cores, six gateways of four, and real CPU time (`--compute burn --size-scale 1/32`), on 21 machines with 118 cores.
+The scenario's worker faults were one crash, and its zone stalled as usual. The network then cut off the leader's zone for 35 s. Half a minute after its return, another zone lost its power, with its
+unsynced writes, for 15 s. The clients of the lost zone kept sending, which is harder than the target. The faults were given to `modelpool check --faults`.
+
