@@ -187,9 +187,9 @@ generators, that is about 650 offered requests a second for each core.
 
 ### What stands in the way now
 
-1. **Gateways without CPU time.** Ten of the 36 gateways' hosts lost a fifth to a half of their time to the hypervisor, and the busiest thread of a gateway waited for a CPU 40% of the time.
+1. **Gateways without CPU time.** Ten of the 36 gateways' hosts lost a fifth to a half of their time to the hypervisor, and the report has a gateway waiting for a CPU 40% of the time.
    A fast request has no time to be repeated elsewhere. The pool still does not shed other work for that wait ([gateway-pressure.md](gateway-pressure.md)).
-2. **One routing thread for each gateway,** at about 200 µs per request on these hosts. After the cut, each gateway gets 4,200 requests/s. Half of that thread's time is in Netty, TLS and system calls.
+2. **One routing thread for each gateway,** at about 200 µs per request on these hosts. After the cut, each gateway gets 4,200 requests/s. A third of that thread's time is in Netty, TLS and system calls.
 3. **A new leader is cold.** It has never run the planner, and replaces the lost reserves 10 s or more later than a warm one would.
 
 ## Real partitions and a power loss
