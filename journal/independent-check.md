@@ -11,10 +11,11 @@ benchmarks/promises/mutate.py /tmp/check                            # tests the 
 sudo benchmarks/promises/upgrade.py /tmp/upgrade OLD_INSTALLATION   # about 4 minutes
 sudo benchmarks/promises/leaves.py /tmp/leaves                      # about 2 minutes
 sudo benchmarks/promises/deployed.py /tmp/deployed                  # about 3 minutes; needs tritonclient, onnx, Pillow
+sudo benchmarks/promises/features.py /tmp/features                  # about 7 minutes; needs onnx
 sudo benchmarks/promises/cache_files.py /tmp/cache                  # about 2 minutes; with --paused, 6
 ```
 
-[The frozen commit of 0.3.0](#the-frozen-commit-of-030) has the newest runs and findings.
+[Release 0.5.0](#release-050) has the newest runs and findings.
 
 On 3cd8fd3, P1 to P7 held in all three runs (28 to 30), and in a rolling upgrade from a837f8f. Run 28 failed the check of failover
 (finding 20). On 439d0c4, with its fix, every check passed in both runs (31 and 32).
@@ -429,3 +430,94 @@ These findings come from reading the changes since 80825f6. None was reproduced,
 No test was weakened. `CpuLayoutTest` follows the new layout, but its counts do not distinguish shared CPUs from a gateway's own. `upgrade.py` and `cache_files.py` were not repeated.
 
 Since then, a policy change ends the wait of finding 37 ([leader-failover.md](leader-failover.md)), and the docs describe 39 and 40.
+
+## Release 0.5.0
+
+This check is model-written too, by a checker that wrote none of the product. No run had a wrong answer, a lost change, an excess over a quota or
+a result from a revoked digest. **No full run passed the checks of latency and availability**, and every run shared its CPUs with builds and tests, at a
+load average of up to 134. One partial run at a load average of 31 kept P2.
+
+`features.py` is new. It runs three zones with three stores through the episodes of `outages.py`, random faults of single nodes, and kills of model
+processes. Meanwhile it deploys good, rejecting, incompatible and unloadable versions under one label, and undoes or revokes some.
+
+| Promise | The record must show |
+|---|---|
+| Batching, shared processes, Python, pipelines | Each result has its own request's rows, times its digest's factor. A Python model and a pipeline return the caller's tenant. 4% of their inputs are invalid or crash the interpreter, and no other request fails for them |
+| Rollouts | `deploy` succeeds exactly for the good versions, and no defective one gives a result. From 5 s after a promotion, halt or undo, only the right digest answers |
+| Labels | A request that names the label is never refused because of its version |
+| Tenants | The bound of P3 holds for a model with three tenants and a burst of 10, and for a tenant's own quota |
+| Usage | No total exceeds what the clients sent. In the last phase, where no gateway exits but leaders do and lose their disks, the totals are exact and never decrease |
+
+Eight violations were added to the history of run 5, one at a time, and each was detected. The first attempt at one of them changed no digest, and was corrected.
+
+### Runs
+
+Every recorded run is listed. 379a9dfa has the product code of the frozen commit, f8535267. The code of runs 1 and 2 had not all been merged yet.
+
+| Run | Script | Commit | Seed | Requests | Node faults | Changes | Verdict |
+|---|---|---|---|---|---|---|---|
+| 1 | `features.py` | Before 667fb0a3 | 101 | 29,383 | 41 | 272 | All hold; 18 rollouts |
+| 2 | `run.py` | c3a8b9a3, with the fixes up to fa1eeb24 in their first form | 102 | 236,717 | 67 | 611 | Replies and P3 to P6 hold. **Deadlines, P2, P7, failover, flood and quota loans fail**, on four shared CPUs with the generator 28 s late. The warm-up was off, so its check had no sample |
+| 3 | `features.py` | fa1eeb24 | 103 | 14,367 | 21 | 239 | **The scenario ended early** (finding 46). The other checks hold |
+| 4 | `deployed.py` | 64a95336 | 104 | 25,944 | 12 | | Replies, keys, the canary and P5 hold. **Deadlines, P2 and coverage fail**, with the generator 39 s late |
+| 5 | `features.py` | 64a95336 | 103 | 36,783 | 78 | 582 | All hold; 47 rollouts |
+| 6 | `run.py --short` | 64a95336 | 105 | 46,451 | 46 | 161 | All hold |
+| 7 | `features.py` | 379a9dfa | 106 | 38,406 | 106 | 706 | All hold; 64 rollouts, 31 revocations |
+| 8 | `run.py` | 379a9dfa | 107 | 147,106 | 76 | 533 | Replies, the quota bound, P4 to P6, flood, leader loss, readiness, preference and warm-up hold. **Deadlines (444 late), P2 (67% results), the time of refusals (p99 287 ms), P7 in the gateway phase (98.7%), failover (8) and quota loans (1) fail** |
+| 9 | `features.py` | 379a9dfa | 108 | 25,642 | 57 | 496 | All hold; 44 rollouts, 22 revocations |
+| 10 | The first three phases of run 8 | 379a9dfa | 107 | 22,965 | 9 | 133 | P2 holds with a p99 of 58 ms and 2,289 of 2,289 results; so do failover, quota loans and the time of refusals (10 ms). **Deadlines fail**: 3 replies of the first second were 0.10 to 0.14 s late |
+
+In run 8, all but 4 of the 1,753 critical `DEADLINE` and `NO_CAPACITY` replies came in the first two minutes. A test suite then ran on the same CPUs,
+and the generator itself was up to 0.9 s late. Run 10 repeated those phases to tell that cause from a regression. It does not replace run 8.
+
+| Promise | On the frozen code |
+|---|---|
+| P1, one right reply | Holds in 234,119 requests |
+| P1, by the deadline | Fails in runs 8 and 10 |
+| P2 | Fails in run 8, where the nodes lacked the cores that P2 assumes; holds in run 10 |
+| P3 | The bound holds. Refusals were slow in run 8 only |
+| P4 | Holds in 1,868 changes; the longest lag was 0.98 s |
+| P5 | Holds in 68 revocations |
+| P6 | Holds in runs 8 and 10 |
+| P7 | Holds without controllers and store (1,780 of 1,780). The gateway phase of run 8 missed 99% |
+| P8 | Not checked under faults. In one minute without faults on the code of run 2, at a rate of 25 and a burst of 10, a small tenant beside a flood lost 0 of 258 requests, and 1 of 265 for a critical model. Below the quota, 0.4% were refused. At a rate of 5 and a burst of 2, it lost 25 of 71 |
+
+Usage counted 94 and 98% of the results in runs 7 and 9. The rest was lost in the phases with crashed gateways and power cuts, as `docs/tenants.md` allows;
+the size of that loss has no check.
+
+One-off scripts also sent labelled requests through twelve changes of an imported repository, a restart of the pool and a restore of a backup, and
+started each role with its reduced class path and bad options. Not covered: environments, keys as tenants, `features.py` over gRPC or TLS, and a leader that is
+known to be asking for fewer demand reports, whose code was only read.
+
+### Findings
+
+| | Finding | State |
+|---|---|---|
+| 42 | Revoking a halted or replaced version dropped its reused label, so every request that named it got `UNKNOWN_MODEL` | [Fixed](bugs/label-moves-before-rollout.md) |
+| 43 | Beside a held canary, a reused label stayed on a digest that had lost its replicas, for 15 s | Fixed |
+| 44 | After an undo and a revocation, a reused label names the undone version and gets `NO_CAPACITY` | Open, in the known issues |
+| 45 | Beside a held canary, `deploy` of a version that rejects every input exits with 0 if all clients name the label. Ten requests got 400 before the automatic rollback | Open, in the known issues |
+| 46 | While one of three stores is silent, an approval takes 0.75 s instead of 0.26 s. One with `If-Match` on the whole pool was not acknowledged in 90 s beside a writer that changed the pool twice a second; the 412 replies are inferred, not recorded | The delay is open, and minor. `features.py` now serializes its own writers, and run 5 repeated the seed |
+| 47 | When `import` replaces the second highest version, one request that named it got `NO_CAPACITY`, in two of two cases | Open, minor |
+| 48 | With reports every 1.6 s and a long queue at the leader, the 3 s of an idle canary could end before its first report. Found by reading | Open |
+
+### Review of the tests and checkers
+
+The changes of existing tests from aa04baa8 to f8535267 were read, except for renames and most of the system tests' new way to pause a node, which were sampled.
+No fault test has another seed or workload. These are weaker or differ in their timing:
+
+| Test | Change |
+|---|---|
+| `ProgramResourcesTest` | It measures the CPU wait of a process that outlives the request, no longer that of the request's own child. The test of a program's CPUs has lost its bounds of 0.4 and 0.6 s |
+| `ContainmentTest` of the worker | It cancels an ONNX operator instead of letting it expire, so no test with a real process has that expiry |
+| The controller's tests | They run on tmpfs, where `fsync` takes no time, and wait for all links before the first stop. The system tests still use the disk |
+| `ProxyTest`, `ReplyDeliveryTest`, `StandbyLinksTest` | Their deadlines and periods are five to ten times as long, with the same assertions. The client's and the proxy's failure detectors run on a test clock |
+| `DemandBackoffTest`, which is new | Its recovery takes 7 s instead of 4, which follows from the longer period |
+| `ledger-scale` on one machine | The workers no longer share CPUs with the relaying roles, so its figures do not compare with earlier ones |
+
+Since 0.4.0, the checkers of `bench` and the simulator have become stricter about unpinned replicas and preemptions. Two conditions are too loose, and remain:
+
+- `TerminalReplyCheck` excuses any `invalid` reply for 5 s after a model's creation was acknowledged, although every serving gateway has the model by then.
+- `PinnedReplicaChecker` takes an eviction whose `memory_bytes` is 0, which matches any replica, for one of an unpinned replica. The planner sets that field.
+
+P4 now also assumes that a controller and a gateway do not both return with old disks, which the guarantees of 0.4.0 did not say.
