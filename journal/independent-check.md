@@ -500,6 +500,7 @@ known to be asking for fewer demand reports, whose code was only read.
 | 46 | While one of three stores is silent, an approval takes 0.75 s instead of 0.26 s. One with `If-Match` on the whole pool was not acknowledged in 90 s beside a writer that changed the pool twice a second; the 412 replies are inferred, not recorded | The delay is open, and minor. `features.py` now serializes its own writers, and run 5 repeated the seed |
 | 47 | When `import` replaces the second highest version, one request that named it got `NO_CAPACITY`, in two of two cases | Open, minor |
 | 48 | With reports every 1.6 s and a long queue at the leader, the 3 s of an idle canary could end before its first report. Found by reading | Open |
+| 49 | Two idle Python interpreters of 29 MB outlived run 7. They had started 8 s before the process group of their worker got SIGKILL. Their parent was then process 1, and each still waited on a socket. The other four runs of `features.py` left none | Open; the cause is unknown |
 
 ### Review of the tests and checkers
 
