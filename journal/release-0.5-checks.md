@@ -94,3 +94,6 @@ The only two quiet periods of 0.5.0 were within the limit, and 0.4.0 failed too.
 - `bin/modelpool demo` passed in a fresh clone, with P1 to P6 held and all 6,053 receipts in time. It missed two goals that it does not enforce at that size:
   a worst second of 79 ms (70), and 124.1 invoices/s (125.9).
 - From the unpacked archive, with the clone moved away, `demo` passed. After `up --empty`, `deploy` served an ONNX model, the example program and a Python class, and each answered a request.
+
+All of that passed again on f8535267, on 4 CPUs beside the test suite. There the clone's `demo` met 4 of its 6 goals, as before. The archive's met 2,
+with 99.95% of the receipts in time and a p99 of 40.3 ms; it violated no promise.
