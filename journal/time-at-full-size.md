@@ -198,3 +198,18 @@ The smallest pool with three zones of several workers is `ledger-scale` at scale
 The scenario's worker faults were one crash, and its zone stalled as usual. The network then cut off the leader's zone for 35 s. Half a minute after its return, another zone lost its power, with its
 unsynced writes, for 15 s. The clients of the lost zone kept sending, which is harder than the target. The faults were given to `modelpool check --faults`.
 
+| | 26b00064 (87dd4b23 without the gateways' new collector), seed 61 | f76bccbf, seed 62 |
+|---|---|---|
+| Cores withheld; the generator's lag at p99 | 6.1; 1.5 ms | 7.1; **8.1 ms** |
+| Receipts in time; p99 | 99.95%; 87 ms | 99.93%; 112 ms |
+| Receipts missed during the partition; during the power loss | 0; 1 | 2; 5 |
+| Fast models; shared models; customers' models in time | 99.74%; 99.99%; 99.88% | 97.9%; 99.97%; 99.49% |
+| Invoices/s with a worker down (goal 285); without a zone (goal 220) | 204; 88 | 231; 103 |
+| Goals met, of 17; promises violated | 4; P3, P8 | 2; P2, P6, P8 |
+
+P1, P4 and P5 held in both, and the nodes that had lost their power rejoined on their own disks. The checker lacked the six histories of those hosts, which hold only their CPU samples and the faults that they injected;
+in the first run that included the crash of the worker. The processes used about 33 cores for 5,000 requests/s, 26 of them in the models.
+
+- In the second run, the hosts of the proxies were saturated in 59 of 200 seconds. The slowest 1% of the fast results spent 52 of their 59 ms in the generator's lag and on the path outside the gateway.
+- At this scale a fast model has a single pinned replica, so the power loss left three of them without any for 2 to 4 s.
+- The invoices' miss is only partly explained. Each of the ten fast models takes a whole exclusive slot for 0.4 slots of reserve, and the workers' hosts lost up to 17% of their time. In the first run, the workers that were left were still 16 to 37% idle.
