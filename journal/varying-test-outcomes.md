@@ -34,3 +34,8 @@ that were measured, the reserves were whole at most 2.4 s after each partition. 
 ## What remains
 
 `smoke` requires 99% of the quota refusals within 100 ms, and 99% of the receipts within 1 s, so heavy stolen time can fail it. The fault tests on real processes fix their faults, but not their timing.
+
+## A test that passed by its own timeout
+
+`ProxyTest.dropsUnreadResultsInsteadOfHoldingThemAll` failed once in a full run. It waited 30 s for 100 of 200 calls to end, but since the buffers have shares for each model, only 30 are dropped.
+It had always taken 30 s, and passed because the HTTP client's own 30 s timeout ended the other calls a few milliseconds earlier. It now sends 400 calls, requires the proxy's own reply for 200, and takes about 3 s.

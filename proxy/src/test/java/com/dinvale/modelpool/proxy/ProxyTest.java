@@ -733,8 +733,12 @@ class ProxyTest {
         first.result = new byte[1 << 20];
         first.truncating = true;
         first.delayMillis = 1000;
-        var replies = startCalls("bulk", 200);
-        waitUntil(() -> replies.stream().filter(CompletableFuture::isDone).count() >= 100);
+        // The buffers hold about 170 of these results, most of them only with their first window.
+        var replies = startCalls("bulk", 400);
+        waitUntil(() -> replies.stream()
+                        .filter(reply -> reply.isDone() && reply.join().body().contains("does not fit"))
+                        .count()
+                >= 200);
         double bufferedBytes = readMetric("buffered_bytes");
         first.close();
         assertThat(bufferedBytes).isLessThanOrEqualTo(BUFFER_BYTES);
