@@ -100,7 +100,13 @@ public final class DeployCommand extends DeploymentCommand {
             List<Deployment.Version> versions = new ArrayList<>(model.versions());
             Deployment.Version active = versions.getFirst();
             versions.set(0, label == null ? active : new Deployment.Version(active.file(), active.format(), label));
-            return new Deployment(name, versions, model.maxBatchSize(), model.environment(), model.notes());
+            return new Deployment(
+                    name,
+                    versions,
+                    model.maxBatchSize(),
+                    model.environment(),
+                    model.externalEnvironment(),
+                    model.notes());
         }
         Inspection inspection = FormatDetector.inspectPath(source);
         String selectedRuntime = runtime == null ? null : runtime.toLowerCase(Locale.ROOT);
@@ -117,7 +123,7 @@ public final class DeployCommand extends DeploymentCommand {
         }
         ZipPacker packer = new ZipPacker();
         if (directory) {
-            packer.addPath("", source);
+            packer.addPath("", source, ZipPacker.Filter.GENERATED_AND_HIDDEN);
         }
         Deployment.Version version = new Deployment.Version(
                 directory ? workspace.packFiles(packer) : source,
@@ -127,6 +133,7 @@ public final class DeployCommand extends DeploymentCommand {
         return new Deployment(
                 name,
                 List.of(version),
+                null,
                 null,
                 null,
                 skipped.isEmpty() ? List.of() : List.of("left out " + String.join(", ", skipped)));

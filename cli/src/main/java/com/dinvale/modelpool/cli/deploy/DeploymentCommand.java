@@ -6,8 +6,6 @@ import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
-import com.dinvale.modelpool.api.format.ByteSource;
-import com.dinvale.modelpool.api.format.FileType;
 import com.dinvale.modelpool.api.pool.ModelEntry;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.pool.ModelVersions;
@@ -122,6 +120,7 @@ abstract class DeploymentCommand extends EditCommand {
         deployment.notes().forEach(note -> printProgress(name, note));
         ModelPolicy current = Objects.requireNonNullElseGet(findModel(client, name), () -> createModel(name));
         String environmentDigest = runtime.equals("python") ? selectEnvironment(store, deployment, current) : "";
+        deployment.checkEnvironment(environmentDigest);
         List<PushedVersion> versions = new ArrayList<>();
         for (Deployment.Version version : deployment.versions()) {
             versions.add(pushVersion(store, version, environmentDigest, current));
@@ -195,14 +194,7 @@ abstract class DeploymentCommand extends EditCommand {
                 findEnvironment(current, source.manifest().getArtifact().getDigest());
         if (approvedWith != null && !approvedWith.equals(environmentDigest)) {
             // A digest is approved together with its environment, so a guarded rollout of another needs another digest.
-            boolean archive =
-                    FileType.detectType(ByteSource.ofFile(version.file())).isArchive();
-            ZipPacker packer = new ZipPacker();
-            packer.addPath(
-                    archive ? "" : String.valueOf(version.file().getFileName()),
-                    archive ? workspace.extractArchive(version.file()) : version.file());
-            packer.addPath(".environment", workspace.writeFile(environmentDigest));
-            source = hashFile(workspace.packFiles(packer));
+            source = hashFile(workspace.repackWithEnvironment(version.file(), environmentDigest));
         }
         return new PushedVersion(
                 pushSource(store, source, current.getName(), version.format().getDescription()),

@@ -105,21 +105,22 @@ final class TritonModel {
                 versions,
                 Math.min(config.getBatchingLimit(), ModelSchema.MAX_BATCH_SIZE),
                 environment,
+                environment == null && !getEnvironmentPath().isEmpty() ? getEnvironmentPath() : null,
                 notes.stream().distinct().toList());
     }
 
-    private @Nullable Path findEnvironment() {
-        String text = config.fields()
+    private String getEnvironmentPath() {
+        return config.fields()
                 .at("/parameters/" + TritonConfig.ENVIRONMENT_PARAMETER + "/string_value")
                 .asString("");
+    }
+
+    private @Nullable Path findEnvironment() {
+        String text = getEnvironmentPath();
         String variable = "$$TRITON_MODEL_DIRECTORY/";
         Path file = directory.resolve(text.replace(variable, ""));
         if (text.startsWith(variable) && isInside(file, directory.resolve("..")) && Files.isRegularFile(file)) {
             return file.normalize();
-        }
-        if (!text.isEmpty()) {
-            notes.add("parameters." + TritonConfig.ENVIRONMENT_PARAMETER + " '" + text
-                    + "' is not carried over: it is not a file in the repository; pass it with --environment");
         }
         return null;
     }

@@ -43,6 +43,23 @@ final class Workspace {
         return archive;
     }
 
+    /** Returns an archive with every file of {@code artifact}, and a marker that makes its digest depend on the environment. */
+    Path repackWithEnvironment(Path artifact, String environmentDigest) throws IOException {
+        ZipPacker packer = new ZipPacker();
+        if (FileType.detectType(ByteSource.ofFile(artifact)).isArchive()) {
+            packer.addPath("", extractArchive(artifact), ZipPacker.Filter.NONE);
+        } else {
+            // A hidden file is never taken for the model.
+            packer.addPath(String.valueOf(artifact.getFileName()).replaceFirst("^\\.", "_"), artifact);
+        }
+        String markerName = ".environment";
+        while (packer.containsName(markerName)) {
+            markerName += "_";
+        }
+        packer.addPath(markerName, writeFile(environmentDigest));
+        return packFiles(packer);
+    }
+
     Path extractArchive(Path archive) throws IOException {
         Path directory = createDirectory();
         ArchiveExtractor.extractArchive(archive, directory);

@@ -32,12 +32,25 @@ final class ZipPacker {
     private static final LocalDateTime ENTRY_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
     private static final Set<String> GENERATED_NAMES = Set.of("__pycache__", "__MACOSX", ".DS_Store", ".git");
 
+    /** The entries of a directory that are left out. */
+    enum Filter {
+        NONE,
+        /** {@link #GENERATED_NAMES}, and the directories of local clusters, which hold admin tokens. */
+        GENERATED,
+        /** Also the hidden entries at the top, which hold secrets and tools, such as .env and .venv. */
+        GENERATED_AND_HIDDEN
+    }
+
     private final Map<String, Path> pathsByName = new TreeMap<>();
     private final List<String> skippedNames = new ArrayList<>();
     private final byte[] buffer = new byte[256 << 10];
 
-    /** Adds a file, or a directory with its contents, as {@code name}, which is empty for the top. Links are followed. */
     void addPath(String name, Path root) throws IOException {
+        addPath(name, root, Filter.GENERATED);
+    }
+
+    /** Adds a file, or a directory with its contents, as {@code name}, which is empty for the top. Links are followed. */
+    void addPath(String name, Path root, Filter filter) throws IOException {
         Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
@@ -66,13 +79,13 @@ final class ZipPacker {
             private boolean addEntry(Path path, String suffix) {
                 String entryName = Path.of(name).resolve(root.relativize(path)).toString();
                 String fileName = String.valueOf(path.getFileName());
-                if (!path.equals(root) && GENERATED_NAMES.contains(fileName)) {
+                boolean filtered = filter != Filter.NONE && !path.equals(root);
+                if (filtered && GENERATED_NAMES.contains(fileName)) {
                     return false;
                 }
-                // These hold secrets and tools, such as .env, .venv or a local cluster's admin token.
-                if (!path.equals(root)
-                        && ((root.equals(path.getParent()) && fileName.startsWith("."))
-                                || (!suffix.isEmpty() && ClusterManifest.existsIn(path)))) {
+                boolean hidden = root.equals(path.getParent()) && fileName.startsWith(".");
+                if ((hidden && filter == Filter.GENERATED_AND_HIDDEN)
+                        || (filtered && !suffix.isEmpty() && ClusterManifest.existsIn(path))) {
                     skippedNames.add(entryName);
                     return false;
                 }
@@ -82,6 +95,10 @@ final class ZipPacker {
                 return true;
             }
         });
+    }
+
+    boolean containsName(String name) {
+        return pathsByName.containsKey(name) || pathsByName.containsKey(name + "/");
     }
 
     boolean isEmpty() {

@@ -43,7 +43,7 @@ class PackingTest {
 
     private Path packDirectory(String name) throws IOException {
         ZipPacker packer = new ZipPacker();
-        packer.addPath("", directory.resolve(name));
+        packer.addPath("", directory.resolve(name), ZipPacker.Filter.GENERATED_AND_HIDDEN);
         return workspace.packFiles(packer);
     }
 
@@ -66,6 +66,21 @@ class PackingTest {
 
         assertThat(listNames(first)).containsExactly("a/", "a/.libs/", "a/.libs/c.so", "model.onnx");
         assertThat(packDirectory("m")).hasSameBinaryContentAs(first);
+    }
+
+    @Test
+    void repackingForAnEnvironmentKeepsEveryFile() throws IOException {
+        List<String> names =
+                List.of(".env", ".environment", ".git/HEAD", "model.py", "pool/admin.token", "pool/cluster.json");
+        ZipPacker packer = new ZipPacker();
+        for (String name : names) {
+            packer.addPath(name, writeFile("m/" + name, name));
+        }
+
+        Path repacked = workspace.extractArchive(workspace.repackWithEnvironment(workspace.packFiles(packer), "0a"));
+
+        assertThat(names).allSatisfy(name -> assertThat(repacked.resolve(name)).hasContent(name));
+        assertThat(repacked.resolve(".environment_")).hasContent("0a");
     }
 
     @Test
