@@ -64,6 +64,35 @@ class LoadMemoryTest {
     }
 
     @Test
+    void criticalLoadThatDoesNotFitCancelsALoadOfALowerPriority() throws IOException {
+        worker.availableBytes = 300 << 20;
+        worker.imageStalled = true;
+        worker.startLoad(createModel("stalled", 0, 64));
+        waitUntil("the first process", () -> worker.listProcesses().size() == 1);
+        worker.imageStalled = false;
+
+        worker.startLoad(createModel("critical", 0, 64).setPriority(Priority.CRITICAL));
+
+        assertThat(worker.waitForFailure())
+                .returns("stalled", ReplicaFailure::getModel)
+                .returns(ReplicaFailure.Kind.REJECTED, ReplicaFailure::getKind);
+        waitUntil("the critical load", () -> worker.isReady("critical"));
+    }
+
+    @Test
+    void smallArtifactReservesNoMemoryForLockedFiles() throws IOException {
+        worker.availableBytes = 1600 << 20;
+        worker.imageStalled = true;
+        worker.startLoad(createModel("stalled", 0, 1024));
+        waitUntil("the first process", () -> worker.listProcesses().size() == 1);
+        worker.imageStalled = false;
+
+        worker.loadModel(createModel("second", 0, 256));
+
+        assertThat(worker.failures).isEmpty();
+    }
+
+    @Test
     void loadIsLimitedToWhatTheOtherReplicasLeave() throws IOException {
         worker.loadModel(createModel("idle", 0, 1024));
         worker.availableBytes = 1100 << 20;

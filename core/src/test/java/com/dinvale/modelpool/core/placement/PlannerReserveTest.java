@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlannerReserveTest {
     private static final WorkerSpec SPEC = SimulatedPool.createSpec(2, 3072, 3);
@@ -127,6 +129,25 @@ class PlannerReserveTest {
         pool.listHolders("critical").getFirst().crashReplicas();
 
         assertThat(pool.advanceUntil(() -> pool.loadCount == 2)).isLessThan(0.2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 20", "1, 75", "2, 47", "8, 120", "8, 133"})
+    void crashedReplicaReturnsToTheOnlyWorkerThatCanLoadIt(int faultyCount, int secondsBeforeCrash) {
+        startPool(1, createCritical(1, 1), pool.createModel("other", Priority.STANDARD, 256, 20, 0, 1));
+        for (int index = 0; index < faultyCount; index++) {
+            pool.faultyWorkers.add("faulty-" + index);
+            pool.startWorker("faulty-" + index, SPEC);
+        }
+        pool.updateModel("critical", model -> model.setStandbyReplicas(1));
+        pool.advanceSeconds(secondsBeforeCrash);
+        assertThat(pool.loadCount).isGreaterThan(2 + faultyCount);
+
+        pool.listHolders("critical").getFirst().crashReplicas();
+        pool.advanceUntil(() -> !pool.isReserveSatisfied("critical"));
+
+        assertThat(pool.advanceUntil(() -> pool.isReserveSatisfied("critical")))
+                .isLessThan(0.5 + 2 * pool.loadNanos / 1e9);
     }
 
     @Test

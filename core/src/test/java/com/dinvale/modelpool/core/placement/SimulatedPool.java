@@ -69,6 +69,9 @@ final class SimulatedPool {
     final Set<String> unloadableDigests = new HashSet<>();
     final Set<String> unfetchableDigests = new HashSet<>();
     final Set<String> unfetchingWorkers = new HashSet<>();
+    /** They fail every load. */
+    final Set<String> faultyWorkers = new HashSet<>();
+
     final Set<String> failingDigests = new HashSet<>();
     /** Their models reject every request. */
     final Set<String> rejectingDigests = new HashSet<>();

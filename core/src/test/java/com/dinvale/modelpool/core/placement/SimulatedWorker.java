@@ -330,7 +330,9 @@ final class SimulatedWorker {
 
             private void finishLoad() {
                 loadingCount--;
-                if (pool.unloadableDigests.contains(digest) || !pool.loadable.test(model)) {
+                if (pool.unloadableDigests.contains(digest)
+                        || pool.faultyWorkers.contains(id)
+                        || !pool.loadable.test(model)) {
                     events.onFailed(ReplicaFailure.Kind.LOAD_FAILED, "invalid header");
                 } else if (!pool.hangingDigests.contains(digest)) {
                     readyProcesses.add(events);

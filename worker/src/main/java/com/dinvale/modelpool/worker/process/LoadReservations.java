@@ -6,12 +6,13 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 
 /**
  * Starts a load only when its peak fits the memory that the worker really has, beside all that the other replicas may
- * still take. A load waits for earlier ones; if it does not fit after those, it is limited to what is left. In a container,
- * the kernel would otherwise kill every replica at once. Confined to the worker's loop.
+ * still take. A load waits for earlier ones, but a critical one cancels those of lower priorities. If it does not fit after
+ * that, it is limited to what is left. In a container, the kernel would otherwise kill every replica at once. Confined to the worker's loop.
  */
 final class LoadReservations {
     /** For the worker's own buffers. */
@@ -43,12 +44,19 @@ final class LoadReservations {
         boolean releaseMemory();
     }
 
-    private record Waiting(Priority priority, Runnable startAction) {}
+    /** The failure of a load that is cancelled. */
+    static final String CANCELLED =
+            "a critical model's load needs the memory that the worker's cgroup or machine has left";
+
+    private record Waiting(Priority priority, Runnable startAction, Runnable cancelAction) {}
 
     private final LongSupplier availableMemory;
     private final List<Reclaimable> reclaimables = new ArrayList<>();
     private final List<Reservation> granted = new ArrayList<>();
     private final Map<Load, Waiting> waiting = new LinkedHashMap<>();
+
+    /** The granted loads that are not critical, in the order of their grants. It may still hold some that have ended. */
+    private final SequencedMap<Load, Waiting> cancellableLoads = new LinkedHashMap<>();
 
     LoadReservations(LongSupplier availableMemory) {
         this.availableMemory = availableMemory;
@@ -76,9 +84,11 @@ final class LoadReservations {
         return granted.stream().mapToLong(Reservation::getUnusedBytes).sum();
     }
 
-    /** {@code startAction} follows the grant, which may be during this call. */
-    void requestLoad(Load reservation, Priority priority, Runnable startAction) {
-        waiting.put(reservation, new Waiting(priority, startAction));
+    /** {@code startAction} follows the grant, which may be during this call. {@code cancelAction} must end the load after
+     * its own call has returned, and may run repeatedly.
+     */
+    void requestLoad(Load reservation, Priority priority, Runnable startAction, Runnable cancelAction) {
+        waiting.put(reservation, new Waiting(priority, startAction, cancelAction));
         grantWaitingLoads();
     }
 
@@ -91,6 +101,7 @@ final class LoadReservations {
     void removeReservation(Reservation reservation) {
         waiting.remove(reservation);
         granted.remove(reservation);
+        cancellableLoads.remove(reservation);
         grantWaitingLoads();
     }
 
@@ -101,18 +112,32 @@ final class LoadReservations {
                     .min(Comparator.comparingInt(entry -> PRIORITY_ORDER.indexOf(entry.getValue().priority)))
                     .orElseThrow();
             Load reservation = next.getKey();
-            Runnable startAction = next.getValue().startAction;
+            Waiting request = next.getValue();
+            boolean critical = request.priority == Priority.CRITICAL;
             long freeBytes = measureFreeBytes();
             long unreservedBytes = freeBytes - sumUnusedBytes();
             if (unreservedBytes < reservation.getLoadPeakBytes()
                     && (reclaimables.stream().anyMatch(Reclaimable::releaseMemory)
+                            || (critical && cancelLeastImportantLoad())
                             || granted.stream().anyMatch(Reservation::isLoading))) {
                 return;
             }
             waiting.remove(reservation);
             granted.add(reservation);
+            if (!critical) {
+                cancellableLoads.put(reservation, request);
+            }
             reservation.grantLoad(unreservedBytes, freeBytes);
-            startAction.run();
+            request.startAction.run();
         }
+    }
+
+    /** Selects the same load, the latest of the lowest priority, until its process has exited. Returns whether there is one. */
+    private boolean cancelLeastImportantLoad() {
+        cancellableLoads.keySet().removeIf(load -> !load.isLoading());
+        cancellableLoads.sequencedValues().reversed().stream()
+                .max(Comparator.comparingInt(request -> PRIORITY_ORDER.indexOf(request.priority)))
+                .ifPresent(request -> request.cancelAction.run());
+        return !cancellableLoads.isEmpty();
     }
 }

@@ -127,7 +127,15 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
     @Override
     public void startProcess() {
         memory.recordUsage(child.readStatus(), 0);
-        context.reservations().requestLoad(memory, model.getPriority(), this::onLoadGranted);
+        context.reservations().requestLoad(memory, model.getPriority(), this::onLoadGranted, this::cancelLoad);
+    }
+
+    private void cancelLoad() {
+        context.loop().execute(() -> {
+            if (isLoading()) {
+                reportFailure(ReplicaFailure.Kind.REJECTED, LoadReservations.CANCELLED);
+            }
+        });
     }
 
     private void onLoadGranted() {

@@ -11,6 +11,9 @@ final class ReplicaMemory implements LoadReservations.Load {
     /** What a model process keeps resident before its load. */
     static final long PROCESS_BYTES = 32 << 20;
 
+    /** The most that Deflate expands its input. The rounding of files to pages gives less. */
+    private static final long MAX_COMPRESSION_RATIO = 1032;
+
     private final long memoryBytes;
     private final boolean synthetic;
 
@@ -19,6 +22,7 @@ final class ReplicaMemory implements LoadReservations.Load {
 
     private final long servingBytes;
     private final long loadPeakBytes;
+    private final long maxLockableBytes;
 
     /** The most that the replica may have resident in its current state; 0 until its load is granted. */
     private long reservedBytes;
@@ -35,6 +39,10 @@ final class ReplicaMemory implements LoadReservations.Load {
         servingBytes = PROCESS_BYTES + memoryBytes + (synthetic ? 0 : ModelProtocol.RUNTIME_HEADROOM_BYTES);
         // ONNX Runtime also holds the parsed file until it has created the session.
         loadPeakBytes = servingBytes + imageBytes + (model.getRuntime().equals("onnx") ? artifactBytes : 0);
+        // An artifact's size of 0 means that it is unknown.
+        maxLockableBytes = synthetic
+                ? 0
+                : artifactBytes == 0 ? memoryBytes : Math.min(memoryBytes, artifactBytes * MAX_COMPRESSION_RATIO);
     }
 
     /** Returns whether a model can fit whose artifact is resident in full. */
@@ -77,14 +85,14 @@ final class ReplicaMemory implements LoadReservations.Load {
 
     /**
      * {@code --memory} has promised {@link #servingBytes}, even if it exceeds what the worker has. What is left beyond the
-     * peak, up to {@code memory}, may hold the locked files of an archive.
+     * peak, up to {@code memory}, may hold the locked files that an archive of this size can have.
      */
     @Override
     public void grantLoad(long unreservedBytes, long freeBytes) {
         // A spare process has a part of its memory already.
         long offeredBytes =
                 Math.max(unreservedBytes + residentBytes, Math.min(servingBytes, freeBytes + residentBytes));
-        reservedBytes = Math.min(offeredBytes, loadPeakBytes + (synthetic ? 0 : memoryBytes));
+        reservedBytes = Math.min(offeredBytes, loadPeakBytes + maxLockableBytes);
         loadLimited = reservedBytes < loadPeakBytes;
         loading = true;
     }

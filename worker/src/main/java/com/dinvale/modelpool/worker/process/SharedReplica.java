@@ -71,7 +71,15 @@ final class SharedReplica implements HostedInstance, LoadReservations.Load {
 
     @Override
     public void startProcess() {
-        context.reservations().requestLoad(this, model.getPriority(), this::onLoadGranted);
+        context.reservations().requestLoad(this, model.getPriority(), this::onLoadGranted, this::cancelLoad);
+    }
+
+    private void cancelLoad() {
+        context.loop().execute(() -> {
+            if (processes.unreadyReplicas.contains(this)) {
+                reportFailure(ReplicaFailure.Kind.REJECTED, LoadReservations.CANCELLED);
+            }
+        });
     }
 
     /** The image, the parsed file and the session exist at once. */

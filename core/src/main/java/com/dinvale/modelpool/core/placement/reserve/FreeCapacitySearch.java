@@ -209,6 +209,7 @@ final class FreeCapacitySearch {
         if (!capacity.fitsReplica() || Double.isInfinite(cost)) {
             return null;
         }
+        cost += state.getLoadFailures().computeCost(model, placed, node.getWorker(), state.getNanos());
         if (existing != null) {
             return new Candidate(
                     entry, false, inheritsSlots, List.of(), cost - (existing.isReady() ? COSTS.load() : 0));

@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.COS
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
 
 import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Occupancy;
@@ -86,6 +87,8 @@ final class CandidateScorer {
         }
         // Less than a fetch, because a surge must not wait for one. DemandRules.localizeDemand corrects the rest later.
         cost += !request.isStandby() && zones.hasShare(occupancy.getWorker()) ? COSTS.zone() / 2 : 0;
+        ReplicaVersion version = existing == null ? request.version() : existing.getVersion();
+        cost += state.getLoadFailures().computeCost(model, version, occupancy.getWorker(), state.getNanos());
         if (existing != null) {
             cost -= existing.isReady() ? COSTS.load() : 0;
             cost -= hasStrandedSlots(state, request, occupancy) ? COSTS.strandedSlots() : 0;

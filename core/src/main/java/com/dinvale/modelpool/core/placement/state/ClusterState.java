@@ -33,6 +33,7 @@ public final class ClusterState {
     private final long termStartNanos;
     private final ArtifactState artifacts = new ArtifactState();
     private final LateWorkers lateWorkers = new LateWorkers();
+    private final LoadFailures loadFailures = new LoadFailures();
     private final Map<String, Occupancy> occupanciesById = new HashMap<>();
     private final List<Occupancy> occupancies = new ArrayList<>();
     private final Map<String, Set<Occupancy>> occupanciesByMachine = new HashMap<>();
@@ -97,6 +98,10 @@ public final class ClusterState {
 
     public ArtifactState getArtifacts() {
         return artifacts;
+    }
+
+    public LoadFailures getLoadFailures() {
+        return loadFailures;
     }
 
     public LateWorkers getLateWorkers() {

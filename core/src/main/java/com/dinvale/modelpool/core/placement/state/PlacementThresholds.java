@@ -95,6 +95,7 @@ public final class PlacementThresholds {
             /* errorMargin= */ 0.1,
             /* errorEvidence= */ 6.5);
     public static final Costs COSTS = new Costs(
+            /* failedLoad= */ 20_000,
             /* reducedShare= */ 5000,
             /* lastSharedSlot= */ 500,
             /* missedSlot= */ 300,
@@ -317,6 +318,7 @@ public final class PlacementThresholds {
     /**
      * The costs by which workers are ranked. They have no unit; mainly their order matters.
      *
+     * @param failedLoad per recent load of the version that has failed on the worker
      * @param reducedShare for a worker on which guaranteed shares must move before a slot can be exclusive
      * @param lastSharedSlot for making a worker's last shared slot exclusive
      * @param missedSlot per slot that a victim's model would lack, times its priority's rank
@@ -332,6 +334,7 @@ public final class PlacementThresholds {
      * @param occupancy for one other replica on the worker; all of them cost less than a fetch
      */
     public record Costs(
+            double failedLoad,
             double reducedShare,
             double lastSharedSlot,
             double missedSlot,

@@ -327,6 +327,13 @@ public final class WorkerTracker {
             local = state.getReplicas(model).stream()
                     .anyMatch(other -> other.isServing() && other.getDigest().equals(failure.getDigest()));
         }
+        if (!replica.isReady() && !isStoreFailure(failure)) {
+            // A worker that fails again where another one serves is faulty, and must not delay the loads on the others.
+            local |= state.getLoadFailures().recordFailure(replica, nowNanos) > 1
+                    && state.getReplicas(model).stream()
+                            .anyMatch(other ->
+                                    other.isServing() && other.getVersion().equals(replica.getVersion()));
+        }
         if (!replica.isReady() && !local) {
             model.getBackoffs().recordFailure(replica.getVersion(), LOADS.failureCount() - 1, nowNanos);
         }
@@ -335,6 +342,11 @@ public final class WorkerTracker {
             worker.markUnreconciled(model.getName());
             state.markChanged(replica, false);
         }
+    }
+
+    private boolean isStoreFailure(ReplicaFailure failure) {
+        return failure.getKind() == ReplicaFailure.Kind.FETCH_FAILED
+                && state.getArtifacts().isStoreDown(state.getNanos());
     }
 
     private void reconcileReplicas(WorkerState worker) {
@@ -418,6 +430,7 @@ public final class WorkerTracker {
         }
         if (replica.isReady() && !wasReady) {
             replica.getModel().recordReady(version, status, known);
+            state.getLoadFailures().recordSuccess(replica);
             state.markReady(replica);
             if (known) {
                 String message = "loaded in " + status.getLoadNanos() / MILLISECOND + " ms";
