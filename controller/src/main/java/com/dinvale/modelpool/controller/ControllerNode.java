@@ -94,7 +94,7 @@ public final class ControllerNode implements RunningNode {
                 .setHttpAddress(node.getAdvertisedAddress(node.httpPort()).toString())
                 .build();
         supervisor = new MemberSupervisor(identity, node.dataDirectory(), settings.peers(), network, nodeObserver);
-        usageStore = new UsageStore(node.dataDirectory(), network);
+        usageStore = new UsageStore(id, node.dataDirectory(), network);
         artifacts = new ArtifactLookup(
                 this::findArtifacts,
                 digests ->
@@ -107,7 +107,7 @@ public final class ControllerNode implements RunningNode {
 
         LeaderEndpoint leaderEndpoint = new LeaderEndpoint(loop, adminExecutor, this::findLeader);
         NodeEndpoints endpoints = new NodeEndpoints(
-                node.security(), () -> supervisor.getNotReadyCause().isEmpty(), registry -> {
+                node.security(), () -> supervisor.getNotReadyCause().isEmpty() && usageStore.isCaughtUp(), registry -> {
                     metrics.bindTo(registry);
                     placementMetrics.bindTo(registry);
                 });
@@ -146,6 +146,12 @@ public final class ControllerNode implements RunningNode {
                 adminServer);
         loop.execute(() -> {
             loop.scheduleRepeating(RAFT.leadershipCheckPeriod().toNanos(), this::checkLeadership);
+            loop.scheduleRepeating(RAFT.leadershipCheckPeriod().toNanos(), () -> {
+                RaftMember member = supervisor.findMember();
+                if (member != null && !usageStore.isCaughtUp()) {
+                    usageStore.catchUp(member.getLeaderId());
+                }
+            });
             loop.scheduleRepeating(SESSIONS.tickPeriod().toNanos(), () -> {
                 nodeObserver.onTick();
                 LeaderTerm current = term;
@@ -192,7 +198,7 @@ public final class ControllerNode implements RunningNode {
         metrics.recordTermStart();
         PlacementService placement = new PlacementService(next, next, placementMetrics, linkThread::getLagNanos);
         HistoryService history = new HistoryService(next, placement, loop);
-        UsageService usage = new UsageService(next, usageStore, loop);
+        UsageService usage = new UsageService(next, member.getGroup(), usageStore, loop);
         ArtifactStore store = settings.store();
         next.startServices(
                 new FenceService(next),
@@ -233,7 +239,7 @@ public final class ControllerNode implements RunningNode {
         credentialRoutes.publishTokenIds();
         next.commitChange(Author.SYSTEM, WriteMode.BACKGROUND, Commands::createRevocationListing);
         storeRoutes.registerRoutes(next.getRoutes());
-        memberRoutes.registerLeaderRoutes(next.getRoutes(), next, member.getGroup());
+        memberRoutes.registerLeaderRoutes(next.getRoutes(), next, member.getGroup(), usage);
         return next;
     }
 
@@ -267,7 +273,7 @@ public final class ControllerNode implements RunningNode {
     public void drainAndStop() {
         supervisor.close();
         loop.callAndWait(() -> checkLeadership() == null);
-        usageStore.awaitWrites();
+        usageStore.close();
         loop.close();
         linkThread.close();
         httpLoop.close();

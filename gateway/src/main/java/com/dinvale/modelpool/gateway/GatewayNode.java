@@ -33,7 +33,6 @@ import org.slf4j.LoggerFactory;
 /** A gateway: the router and the coordination with other nodes on one event loop, and I/O loops for large bodies. */
 public final class GatewayNode implements RunningNode {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
-    private static final int USAGE_TIMEOUT_SECONDS = 2;
 
     private final NodeLoop loop;
     private final IoLoops ioLoops;
@@ -141,12 +140,7 @@ public final class GatewayNode implements RunningNode {
             LOG.warn("requests that were open after the drain timeout of {} got a fallback", settings.drainTimeout());
         }
         frontend.close();
-        CompletableFuture<Boolean> flushed = new CompletableFuture<>();
-        loop.execute(() -> coordination.flushUsage(() -> flushed.complete(true)));
-        if (!flushed.completeOnTimeout(false, USAGE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .join()) {
-            LOG.warn("the leader did not confirm this gateway's last usage within {} s", USAGE_TIMEOUT_SECONDS);
-        }
+        coordination.flushUsage();
         CompletableFuture<Void> removal = new CompletableFuture<>();
         loop.execute(() -> coordination.leavePool(() -> removal.complete(null)));
         if (spans != null) {

@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ import tools.jackson.databind.JsonNode;
 /** A cluster of node processes on this machine, with its files under one directory. Thread-safe. */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration USAGE_TIMEOUT = Duration.ofSeconds(2);
     /** Smaller clusters start sooner without the training run. */
     private static final int MIN_WORKERS_FOR_TRAINING = 64;
     /** Starting more JVMs at once than this only makes each slower, and the first ones time out. */
@@ -57,6 +60,7 @@ public final class LocalCluster implements AutoCloseable {
             renewCertificates(commands, layout, previous);
         }
         if (previous != null) {
+            saveUsage(previous);
             stopCluster(previous);
         }
         if (spec.workers() >= MIN_WORKERS_FOR_TRAINING) {
@@ -97,6 +101,23 @@ public final class LocalCluster implements AutoCloseable {
                 throw e;
             }
         }
+    }
+
+    /**
+     * Makes the usage of every earlier reply durable, which reading the totals does. If no leader answers within
+     * {@link #USAGE_TIMEOUT}, the gateways' disks have those counts.
+     */
+    public static void saveUsage(ClusterManifest manifest) {
+        CompletableFuture.runAsync(
+                        () -> {
+                            try (AdminClient client = manifest.createAdminClient()) {
+                                client.sendRequest("GET", "/v1/usage?window=total&limit=1", null);
+                            }
+                        },
+                        Thread::startVirtualThread)
+                .orTimeout(USAGE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                .exceptionally(_ -> null)
+                .join();
     }
 
     /** Kills the cluster's nodes and removes its namespaces. Keeps its data. */

@@ -14,7 +14,9 @@ public final class DownCommand implements Runnable {
 
     @Override
     public void run() {
-        LocalCluster.stopCluster(ClusterManifest.readFrom(directory));
+        ClusterManifest manifest = ClusterManifest.readFrom(directory);
+        LocalCluster.saveUsage(manifest);
+        LocalCluster.stopCluster(manifest);
         System.out.println("The cluster in " + directory + " is stopped.");
     }
 }

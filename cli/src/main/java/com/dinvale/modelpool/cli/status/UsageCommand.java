@@ -72,6 +72,11 @@ public final class UsageCommand extends AdminCommand {
             System.err.println(
                     "modelpool: the latest counts of these gateways are missing: " + String.join(", ", missingIds));
         }
+        long gapCount = reply.path("gap_count").asLong(0);
+        if (gapCount > 0 && !json && window.equals("total")) {
+            System.out.println(
+                    "Gateways that were killed or cut off may have left " + gapCount + " gaps in these totals.");
+        }
     }
 
     private static String formatParameter(String name, @Nullable Object value) {

@@ -49,6 +49,14 @@ public final class MemberRoutes {
 
     record EpochView(String clusterId, long epoch, long revision, List<String> members, List<String> warnings) {}
 
+    /** Passes state that is outside the log on to new members. Thread-safe. */
+    public interface Handover {
+        /** Completes once a majority of {@code successor} has the state. They also get its changes, until {@link #cancelHandover}. */
+        CompletableFuture<?> prepareHandover(RaftGroupSpec successor);
+
+        void cancelHandover();
+    }
+
     public MemberRoutes(EpochOperations operations, Executor loop, Executor executor) {
         this.operations = operations;
         this.loop = loop;
@@ -76,13 +84,13 @@ public final class MemberRoutes {
         return routes;
     }
 
-    public void registerLeaderRoutes(AdminRoutes routes, StateWriter writer, RaftGroupSpec group) {
+    public void registerLeaderRoutes(AdminRoutes routes, StateWriter writer, RaftGroupSpec group, Handover handover) {
         routes.addRoute(
                 "GET",
                 "/v1/snapshot",
                 _ -> CompletableFuture.supplyAsync(
                         new Backup(group.getEpoch(), writer.getState())::formatTree, executor));
-        routes.addRoute("POST", "/v1/members", request -> changeMembers(request, writer, group));
+        routes.addRoute("POST", "/v1/members", request -> changeMembers(request, writer, group, handover));
     }
 
     /** Returns the epoch that {@code reply} commits, if {@code call} is a change of members. */
@@ -144,7 +152,8 @@ public final class MemberRoutes {
     }
 
     /** The old group commits its successor as its last entry, so the new one starts from its complete state. */
-    private CompletableFuture<?> changeMembers(AdminRequest request, StateWriter writer, RaftGroupSpec group) {
+    private CompletableFuture<?> changeMembers(
+            AdminRequest request, StateWriter writer, RaftGroupSpec group, Handover handover) {
         JsonNode body = request.parseBody();
         // The commit ends this term, so the entry is never removed. It counts only in the epoch that it has begun.
         UnacknowledgedChange entry = UnacknowledgedChange.newBuilder()
@@ -165,6 +174,7 @@ public final class MemberRoutes {
                                     + Futures.unwrapFailure(failure).getMessage());
                 })
                 .thenApplyAsync(_ -> operations.prepareSuccessor(group, members), executor)
+                .thenCompose(successor -> handover.prepareHandover(successor).thenApply(_ -> successor))
                 .thenComposeAsync(
                         successor -> writer.commitChange(
                                         request.author(),
@@ -174,7 +184,12 @@ public final class MemberRoutes {
                                                         request.author(),
                                                         "set the controllers to " + listIds(members))))
                                 .thenApply(state -> describeEpoch(successor, state)),
-                        loop);
+                        loop)
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        handover.cancelHandover();
+                    }
+                });
     }
 
     private static ByteString hashChange(JsonNode body) {

@@ -2,13 +2,18 @@ package com.dinvale.modelpool.controller.usage;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.api.proto.UsageAck;
 import com.dinvale.modelpool.api.proto.UsageReport;
+import com.dinvale.modelpool.controller.admin.AdminException;
 import com.dinvale.modelpool.controller.admin.AdminRequest;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
+import com.dinvale.modelpool.controller.admin.MemberRoutes;
+import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.controller.service.LeaderService;
 import com.dinvale.modelpool.controller.service.NodeSession;
@@ -26,9 +31,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sums the gateways' usage reports during one term, on the thread of the {@link UsageStore}, and answers {@code /v1/usage}. */
-public final class UsageService implements LeaderService {
+public final class UsageService implements LeaderService, MemberRoutes.Handover {
+    private static final Logger LOG = LoggerFactory.getLogger(UsageService.class);
+    private static final long LOAD_TIMEOUT_SECONDS = 5;
     private static final long CHECKPOINT_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** Keeps a reply within the limit of a message between controllers. */
@@ -37,13 +48,21 @@ public final class UsageService implements LeaderService {
     /**
      * @param rowCount before the limit
      * @param missingGateways those whose latest counts the rows may lack
+     * @param gapCount as {@link UsageLedger#countGaps}
      */
     record UsageView(
-            String window, String since, List<String> missingGateways, int rowCount, List<Map<String, Object>> rows) {}
+            String window,
+            String since,
+            List<String> missingGateways,
+            long gapCount,
+            int rowCount,
+            List<Map<String, Object>> rows) {}
 
     private final LeaderContext context;
     private final UsageStore store;
     private final Executor loop;
+    private final List<String> memberIds;
+    private final UsageReplication replication;
     private final CompletableFuture<UsageLedger> ledger;
     private final Scheduler.Timer timer;
 
@@ -53,19 +72,26 @@ public final class UsageService implements LeaderService {
     /** The sessions with a report that has no answer yet. Their further reports are dropped, which bounds the thread's queue. */
     private final Set<NodeSession> waitingSessions = new HashSet<>();
 
-    /** Confined to the store's thread. */
-    private long publishedRequestCount;
+    private final Set<Long> connectedIncarnations = new HashSet<>();
 
-    public UsageService(LeaderContext context, UsageStore store, Executor loop) {
+    public UsageService(LeaderContext context, RaftGroupSpec group, UsageStore store, Executor loop) {
         this.context = context;
         this.store = store;
         this.loop = loop;
-        String clusterId = context.getPolicy().getSettings().getClusterId();
-        ledger = store.fetchNewest(clusterId)
-                .thenApplyAsync(
-                        checkpoint -> new UsageLedger(clusterId, checkpoint, System.currentTimeMillis()),
-                        store.getExecutor());
-        timer = context.getScheduler().scheduleRepeating(CHECKPOINT_PERIOD_NANOS, this::publishCheckpoint);
+        memberIds = listMemberIds(group);
+        replication = new UsageReplication(
+                store,
+                context.getPolicy().getSettings().getClusterId(),
+                context.getTerm(),
+                memberIds,
+                () -> CompletableFuture.supplyAsync(context::readLinearizable, loop)
+                        .thenCompose(read -> read));
+        ledger = replication.getLedger();
+        timer = context.getScheduler().scheduleRepeating(CHECKPOINT_PERIOD_NANOS, this::storeLoadedTotals);
+    }
+
+    private static List<String> listMemberIds(RaftGroupSpec group) {
+        return group.getMembersList().stream().map(ControllerMember::getId).toList();
     }
 
     @Override
@@ -79,14 +105,20 @@ public final class UsageService implements LeaderService {
             return;
         }
         UsageReport report = message.getUsageReport();
-        long incarnation = session.getHello().getIncarnation();
-        ledger.thenApplyAsync(
-                        sums -> sums.applyReport(incarnation, report, System.currentTimeMillis()), store.getExecutor())
-                .thenAcceptAsync(
-                        sequence -> {
-                            if (waitingSessions.remove(session)) {
+        connectedIncarnations.add(session.getHello().getIncarnation());
+        long incarnation = report.getIncarnation() == 0 ? session.getHello().getIncarnation() : report.getIncarnation();
+        ledger.thenComposeAsync(sums -> applyReport(sums, incarnation, report), store.getExecutor())
+                .whenCompleteAsync(
+                        (ack, failure) -> {
+                            boolean open = waitingSessions.remove(session);
+                            if (failure != null) {
+                                LOG.error(
+                                        "cannot apply a usage report of {}",
+                                        session.getHello().getNodeId(),
+                                        failure);
+                            } else if (open) {
                                 session.send(ControllerMessage.newBuilder()
-                                        .setUsageAck(UsageAck.newBuilder().setSequence(sequence))
+                                        .setUsageAck(ack)
                                         .build());
                                 if (report.getCurrent()) {
                                     currentNanosByGateway.put(
@@ -98,23 +130,74 @@ public final class UsageService implements LeaderService {
                         loop);
     }
 
+    private CompletableFuture<UsageAck> applyReport(UsageLedger sums, long incarnation, UsageReport report) {
+        long sequence = sums.applyReport(incarnation, report, System.currentTimeMillis());
+        Supplier<UsageAck> ackFactory = () -> UsageAck.newBuilder()
+                .setIncarnation(incarnation)
+                .setSequence(sequence)
+                .setDurableSequence(replication.getDurableSequence(incarnation))
+                .build();
+        // After a failed write, the gateway keeps its reports, and asks again.
+        return report.getCheckpointRequested()
+                ? replication.storeTotals().handleAsync((_, _) -> ackFactory.get(), store.getExecutor())
+                : CompletableFuture.completedFuture(ackFactory.get());
+    }
+
     @Override
     public void onSessionClosed(NodeSession session) {
         waitingSessions.remove(session);
         if (session.getHello().hasGateway()) {
             currentNanosByGateway.remove(session.getHello().getNodeId());
+            connectedIncarnations.remove(session.getHello().getIncarnation());
         }
     }
 
-    private void publishCheckpoint() {
-        ledger.thenAcceptAsync(
-                sums -> {
-                    if (sums.getRequestCount() != publishedRequestCount) {
-                        publishedRequestCount = sums.getRequestCount();
-                        store.publishCheckpoint(sums.createCheckpoint());
-                    }
+    private void storeLoadedTotals() {
+        if (ledger.isDone()) {
+            ledger.thenComposeAsync(_ -> replication.storeTotals(), store.getExecutor())
+                    .exceptionally(failure -> {
+                        LOG.warn(
+                                "the usage totals are not durable: {}",
+                                Futures.unwrapFailure(failure).getMessage());
+                        return null;
+                    });
+        }
+    }
+
+    /** Totals that wait for an absent member stay where they are, so that the member can be replaced. */
+    @Override
+    public CompletableFuture<?> prepareHandover(RaftGroupSpec successor) {
+        CompletableFuture<?> loaded =
+                replication.getAbsentIds().isEmpty() ? awaitLedger() : CompletableFuture.completedFuture(null);
+        return loaded.thenComposeAsync(
+                _ -> {
+                    replication.setSuccessorIds(listMemberIds(successor));
+                    return ledger.isDone() ? storeTotals() : CompletableFuture.completedFuture(null);
                 },
                 store.getExecutor());
+    }
+
+    @Override
+    public void cancelHandover() {
+        store.getExecutor().execute(() -> replication.setSuccessorIds(memberIds));
+    }
+
+    /** Must run on the store's thread. */
+    private CompletableFuture<Void> storeTotals() {
+        return replication.storeTotals().exceptionally(failure -> {
+            throw new AdminException(503, Futures.unwrapFailure(failure).getMessage() + "; repeat the request");
+        });
+    }
+
+    private CompletableFuture<UsageLedger> awaitLedger() {
+        return ledger.copy().orTimeout(LOAD_TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(failure -> {
+            throw new AdminException(
+                    503,
+                    failure instanceof TimeoutException
+                            ? "the usage totals are not loaded yet, and the newest may be on the controllers "
+                                    + replication.getAbsentIds() + ", which do not answer; start or replace them"
+                            : "cannot load the usage totals: " + Futures.unwrapFailure(failure));
+        });
     }
 
     private CompletableFuture<UsageView> getUsage(AdminRequest request) {
@@ -126,24 +209,35 @@ public final class UsageService implements LeaderService {
         long limit = Math.min(request.getLong("limit", MAX_REPLY_ROWS), MAX_REPLY_ROWS);
         // After one interval, the gateways have reported every reply that preceded the call.
         long delayNanos = window == UsageLedger.Window.MINUTE ? 0 : UsageReporter.INTERVAL_NANOS * 3 / 2;
-        return CompletableFuture.supplyAsync(
-                        this::listMissingGateways,
-                        CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, loop))
-                .thenCombineAsync(
-                        ledger,
-                        (missingIds, sums) -> {
-                            UsageLedger.Result result = sums.runQuery(query, window, System.currentTimeMillis());
-                            return new UsageView(
-                                    window.name().toLowerCase(Locale.ROOT),
-                                    Instant.ofEpochMilli(result.sinceMillis()).toString(),
-                                    missingIds,
-                                    result.rows().size(),
-                                    result.rows().stream()
-                                            .limit(limit)
-                                            .map(row -> formatRow(query, row))
-                                            .toList());
-                        },
-                        store.getExecutor());
+        return awaitLedger()
+                .thenComposeAsync(
+                        sums -> runQuery(sums, query, window, limit),
+                        CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, loop));
+    }
+
+    /** The totals are returned only once they are durable, so that no later reply has smaller ones. */
+    private CompletableFuture<UsageView> runQuery(
+            UsageLedger sums, UsageQuery query, UsageLedger.Window window, long limit) {
+        List<String> missingIds = listMissingGateways();
+        Set<Long> incarnations = Set.copyOf(connectedIncarnations);
+        return ledger.thenComposeAsync(
+                _ -> {
+                    UsageLedger.Result result = sums.runQuery(query, window, System.currentTimeMillis());
+                    UsageView view = new UsageView(
+                            window.name().toLowerCase(Locale.ROOT),
+                            Instant.ofEpochMilli(result.sinceMillis()).toString(),
+                            missingIds,
+                            sums.countGaps(incarnations),
+                            result.rows().size(),
+                            result.rows().stream()
+                                    .limit(limit)
+                                    .map(row -> formatRow(query, row))
+                                    .toList());
+                    return window == UsageLedger.Window.TOTAL
+                            ? storeTotals().thenApply(_ -> view)
+                            : CompletableFuture.completedFuture(view);
+                },
+                store.getExecutor());
     }
 
     private static UsageLedger.Window parseWindow(String name) {
@@ -179,6 +273,6 @@ public final class UsageService implements LeaderService {
     public void close() {
         timer.cancel();
         waitingSessions.clear();
-        publishCheckpoint();
+        replication.close();
     }
 }

@@ -1,11 +1,13 @@
 package com.dinvale.modelpool.controller.usage;
 
 import com.dinvale.modelpool.api.ErrorMessages;
+import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.StateFiles;
 import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.api.proto.UsageCheckpoint;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.controller.raft.PeerNetwork;
+import com.dinvale.modelpool.core.usage.UsageCheckpoints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,41 +20,60 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This controller's checkpoint of the usage totals, and its copies on the other controllers. It is not in the Raft log, whose
- * commits it would delay: journal/usage.md. Everything runs on one thread, which ends while it is idle.
+ * This controller's checkpoint of the usage totals, and the calls for those of the other controllers. It is not in the Raft
+ * log, whose commits it would delay: journal/usage.md. Thread-safe. The disk is used by one thread, which ends while it is idle.
  */
-public final class UsageStore {
+public final class UsageStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(UsageStore.class);
-    private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+    private static final long RETRY_MILLIS = 200;
 
+    private final String selfId;
     private final Path file;
     private final PeerNetwork network;
-    private final Executor executor = new ThreadPoolExecutor(
+    private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
             0,
             1,
             5,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("usage").daemon().factory());
+            Thread.ofPlatform().name("usage").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
 
+    /** The newest checkpoint that waits for the disk, so that a stalled disk holds only one. */
+    private final AtomicReference<@Nullable UsageCheckpoint> pendingCheckpoint = new AtomicReference<>();
+
+    /** What the file holds. Confined to the store's thread. */
     private UsageCheckpoint checkpoint = UsageCheckpoint.getDefaultInstance();
-    private volatile CompletableFuture<?> lastCopies = CompletableFuture.completedFuture(null);
 
-    public UsageStore(Path dataDirectory, PeerNetwork network) {
+    private volatile boolean caughtUp;
+    private volatile boolean catchingUp;
+
+    public UsageStore(String selfId, Path dataDirectory, PeerNetwork network) {
+        this.selfId = selfId;
         file = dataDirectory.resolve("usage").resolve("totals");
         this.network = network;
-        executor.execute(this::readCheckpoint);
+        executor.execute(this::readFile);
     }
 
     Executor getExecutor() {
         return executor;
     }
 
-    private void readCheckpoint() {
+    /** Returns an executor for a repetition after a failure, on the store's thread. */
+    Executor createRetryExecutor() {
+        return CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS, executor);
+    }
+
+    private void readFile() {
         try {
             checkpoint = StateFiles.readMessage(file, UsageCheckpoint.parser());
         } catch (NoSuchFileException e) {
@@ -64,67 +85,94 @@ public final class UsageStore {
 
     /** Answers {@code GET_USAGE} and {@code STORE_USAGE}. */
     public CompletableFuture<ByteString> handleRequest(PeerRequest request) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    if (request.getKind() == PeerRequest.Kind.GET_USAGE) {
-                        return checkpoint.toByteString();
-                    }
-                    storeIfNewer(Futures.parseBody(UsageCheckpoint.parser(), request.getBody()));
-                    return ByteString.EMPTY;
-                },
-                executor);
+        return request.getKind() == PeerRequest.Kind.GET_USAGE
+                ? readCheckpoint(selfId).thenApply(UsageCheckpoint::toByteString)
+                : writeCheckpoint(selfId, Futures.parseBody(UsageCheckpoint.parser(), request.getBody()))
+                        .thenApply(_ -> ByteString.EMPTY);
     }
 
-    /** Completes on the store's thread with the newest checkpoint of {@code clusterId} that a reachable controller has. */
-    CompletableFuture<UsageCheckpoint> fetchNewest(String clusterId) {
-        List<CompletableFuture<ByteString>> replies = callPeers(PeerRequest.Kind.GET_USAGE, ByteString.EMPTY);
-        return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
-                .thenApplyAsync(
-                        _ -> {
-                            replies.stream()
-                                    .map(reply -> Futures.parseBody(UsageCheckpoint.parser(), reply.join()))
-                                    .filter(other -> other.getClusterId().equals(clusterId))
-                                    .forEach(this::storeIfNewer);
-                            return checkpoint;
-                        },
-                        executor);
-    }
-
-    /** Must run on the store's thread. */
-    void publishCheckpoint(UsageCheckpoint next) {
-        lastCopies = CompletableFuture.allOf(
-                callPeers(PeerRequest.Kind.STORE_USAGE, next.toByteString()).toArray(CompletableFuture[]::new));
-        storeIfNewer(next);
-    }
-
-    /** A controller that does not answer, or runs release 0.4.0, counts as one without a checkpoint. */
-    private List<CompletableFuture<ByteString>> callPeers(PeerRequest.Kind kind, ByteString body) {
-        return network.listConnectedIds().stream()
-                .map(id -> network.sendCall(
-                                id, PeerRequest.newBuilder().setKind(kind).setBody(body), PEER_TIMEOUT)
-                        .exceptionally(_ -> ByteString.EMPTY))
+    /** Returns this controller and those that it has a link to, members or not. */
+    List<String> listReachableIds() {
+        return Stream.concat(Stream.of(selfId), network.listConnectedIds().stream())
                 .toList();
     }
 
-    private void storeIfNewer(UsageCheckpoint next) {
-        if (next.getClusterId().equals(checkpoint.getClusterId())
-                && next.getRequestCount() <= checkpoint.getRequestCount()) {
-            return;
+    CompletableFuture<UsageCheckpoint> readCheckpoint(String controllerId) {
+        return controllerId.equals(selfId)
+                ? CompletableFuture.supplyAsync(() -> checkpoint, executor)
+                : network.sendCall(
+                                controllerId,
+                                PeerRequest.newBuilder().setKind(PeerRequest.Kind.GET_USAGE),
+                                READ_TIMEOUT)
+                        .thenApply(body -> Futures.parseBody(UsageCheckpoint.parser(), body));
+    }
+
+    /** Completes once the disk of {@code controllerId} has {@code next}, or a newer checkpoint. */
+    CompletableFuture<?> writeCheckpoint(String controllerId, UsageCheckpoint next) {
+        if (!controllerId.equals(selfId)) {
+            return network.sendCall(
+                    controllerId,
+                    PeerRequest.newBuilder()
+                            .setKind(PeerRequest.Kind.STORE_USAGE)
+                            .setBody(next.toByteString()),
+                    WRITE_TIMEOUT);
         }
-        checkpoint = next;
-        try {
-            Files.createDirectories(file.getParent());
-            StateFiles.writeMessage(file, next);
-        } catch (IOException e) {
-            LOG.warn("cannot write the usage totals to {}: {}", file, ErrorMessages.describeError(e));
+        UsageCheckpoint header = next.toBuilder().clearRows().clearSources().build();
+        pendingCheckpoint.updateAndGet(
+                pending -> pending == null || UsageCheckpoints.supersedes(next, pending) ? next : pending);
+        return CompletableFuture.runAsync(() -> writePendingCheckpoint(header), executor);
+    }
+
+    private void writePendingCheckpoint(UsageCheckpoint requiredHeader) {
+        UsageCheckpoint next = pendingCheckpoint.getAndSet(null);
+        if (next != null && UsageCheckpoints.supersedes(next, checkpoint)) {
+            try {
+                if (!Files.isDirectory(file.getParent())) {
+                    Files.createDirectory(file.getParent());
+                    StateFiles.syncPath(file.resolveSibling(".."));
+                }
+                StateFiles.writeMessage(file, next);
+                checkpoint = next;
+            } catch (IOException e) {
+                LOG.warn("cannot write the usage totals to {}: {}", file, ErrorMessages.describeError(e));
+            }
+        }
+        if (UsageCheckpoints.supersedes(requiredHeader, checkpoint)) {
+            throw new OperationFailedException("cannot write the usage totals to " + file);
         }
     }
 
-    /** Waits, for a bounded time, until the checkpoints so far are stored. */
-    public void awaitWrites() {
-        CompletableFuture.supplyAsync(() -> lastCopies, executor)
-                .thenCompose(copies -> copies.thenApply(_ -> true))
-                .completeOnTimeout(false, PEER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-                .join();
+    /** Whether this process has led, or has stored the checkpoint of a leader. Until then, its disk may be empty or old. */
+    public boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    /** Must be called periodically, from one thread. {@code leaderId} is empty while no leader is known. */
+    public void catchUp(String leaderId) {
+        if (caughtUp || catchingUp || leaderId.isEmpty()) {
+            return;
+        }
+        catchingUp = true;
+        (leaderId.equals(selfId)
+                        ? CompletableFuture.completedFuture(null)
+                        : readCheckpoint(leaderId).thenCompose(newest -> writeCheckpoint(selfId, newest)))
+                .thenRun(() -> caughtUp = true)
+                .exceptionallyAsync(
+                        _ -> {
+                            catchingUp = false;
+                            return null;
+                        },
+                        createRetryExecutor());
+    }
+
+    /** Waits, for a bounded time, for the write in progress. */
+    @Override
+    public void close() {
+        executor.shutdown();
+        try {
+            executor.awaitTermination(READ_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 }

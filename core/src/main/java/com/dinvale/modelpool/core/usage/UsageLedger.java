@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * The leader's sums of the gateways' reports. The totals continue from a checkpoint, which names the last report that it
@@ -32,27 +33,32 @@ public final class UsageLedger {
     private final Intervals lastHour;
     private final Intervals lastMinute;
     private final String clusterId;
+    private final long term;
     private final long sinceMillis;
-    private final SequencedMap<Long, Long> sequencesByIncarnation = new LinkedHashMap<>();
+    private final SequencedMap<Long, UsageSource> sourcesByIncarnation = new LinkedHashMap<>();
 
     /** Direct-mapped. Each report has its own copy of a name, which every new row would retain. */
     private final String[] internedNames = new String[INTERNED_NAME_COUNT];
 
     private long requestCount;
+    private long reportCount;
+    private long gapCount;
 
     /** A checkpoint of another cluster counts as empty. */
-    public UsageLedger(String clusterId, UsageCheckpoint checkpoint, long nowMillis) {
+    public UsageLedger(String clusterId, long term, UsageCheckpoint checkpoint, long nowMillis) {
         this.clusterId = clusterId;
         lastHour = new Intervals(3_600_000, MAX_TOTAL_ROWS / 2, nowMillis);
         lastMinute = new Intervals(60_000, MAX_TOTAL_ROWS / 8, nowMillis);
         boolean own = checkpoint.getClusterId().equals(clusterId);
         sinceMillis = own ? checkpoint.getSinceMillis() : nowMillis;
+        // A restore after the loss of the logs can repeat a term.
+        this.term = own ? Math.max(term, checkpoint.getTerm()) : term;
         if (own) {
+            reportCount = checkpoint.getReportCount();
+            gapCount = checkpoint.getGapCount();
             requestCount = checkpoint.getRequestCount();
             UsageTable.decodeRows(checkpoint.getRows(), this::internName, totals::addRow);
-            checkpoint
-                    .getSourcesList()
-                    .forEach(source -> sequencesByIncarnation.put(source.getIncarnation(), source.getSequence()));
+            checkpoint.getSourcesList().forEach(source -> sourcesByIncarnation.put(source.getIncarnation(), source));
         }
     }
 
@@ -66,13 +72,23 @@ public final class UsageLedger {
 
     /** Returns the sequence number of the gateway's last report that the totals include. */
     public long applyReport(long incarnation, UsageReport report, long nowMillis) {
-        long applied = sequencesByIncarnation.getOrDefault(incarnation, 0L);
+        long applied = sourcesByIncarnation
+                .getOrDefault(incarnation, UsageSource.getDefaultInstance())
+                .getSequence();
         if (report.getSequence() <= applied) {
             return applied;
         }
-        sequencesByIncarnation.putLast(incarnation, report.getSequence());
-        if (sequencesByIncarnation.size() > MAX_SOURCES) {
-            sequencesByIncarnation.pollFirstEntry();
+        reportCount++;
+        gapCount += report.getSequence() > applied + 1 ? 1 : 0;
+        sourcesByIncarnation.putLast(
+                incarnation,
+                UsageSource.newBuilder()
+                        .setIncarnation(incarnation)
+                        .setSequence(report.getSequence())
+                        .setUnfinished(report.getUnfinished())
+                        .build());
+        if (sourcesByIncarnation.size() > MAX_SOURCES) {
+            gapCount += sourcesByIncarnation.pollFirstEntry().getValue().getUnfinished() ? 1 : 0;
         }
         UsageTable hour = lastHour.openTable(nowMillis);
         UsageTable minute = lastMinute.openTable(nowMillis);
@@ -93,19 +109,30 @@ public final class UsageLedger {
         };
     }
 
-    public long getRequestCount() {
-        return requestCount;
+    public long getReportCount() {
+        return reportCount;
+    }
+
+    /** Returns how often the totals may have missed counts. An incarnation that is not connected counts until its last report arrives. */
+    public long countGaps(Set<Long> connectedIncarnations) {
+        return gapCount
+                + sourcesByIncarnation.values().stream()
+                        .filter(source ->
+                                source.getUnfinished() && !connectedIncarnations.contains(source.getIncarnation()))
+                        .count();
     }
 
     public UsageCheckpoint createCheckpoint() {
-        UsageCheckpoint.Builder checkpoint = UsageCheckpoint.newBuilder()
+        return UsageCheckpoint.newBuilder()
                 .setClusterId(clusterId)
+                .setTerm(term)
                 .setSinceMillis(sinceMillis)
                 .setRequestCount(requestCount)
-                .setRows(totals.encodeRows());
-        sequencesByIncarnation.forEach((incarnation, sequence) -> checkpoint.addSources(
-                UsageSource.newBuilder().setIncarnation(incarnation).setSequence(sequence)));
-        return checkpoint.build();
+                .setReportCount(reportCount)
+                .setGapCount(gapCount)
+                .setRows(totals.encodeRows())
+                .addAllSources(sourcesByIncarnation.values())
+                .build();
     }
 
     /** A table for each sixth of a period, and one for the present sixth. */

@@ -4,16 +4,18 @@ import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.UsageAck;
 import com.dinvale.modelpool.api.proto.UsageReport;
 import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a gateway's counts to the leader, one report at a time. It keeps acknowledged reports for a while, because the next
- * leader starts from a checkpoint that may lack them. While no leader answers, the counts stay in their table. Confined to
- * the scheduler's thread.
+ * Sends a gateway's counts to the leader, one report at a time. It keeps each report, in memory and on the disk, until a
+ * majority of the controllers has stored it. While the newest report cannot be sent, further counts are added to it.
+ * Confined to the scheduler's thread.
  */
 public final class UsageReporter {
     public static final long INTERVAL_NANOS = 200_000_000L;
@@ -21,125 +23,211 @@ public final class UsageReporter {
     /** Without counts, a gateway still says this often that it has none. */
     public static final long MAX_SILENCE_NANOS = 1_000_000_000L;
 
-    private static final long RETENTION_NANOS = 60_000_000_000L;
+    /** Of a table with counts that no leader has taken. */
+    public static final int MAX_ROWS = 32_768;
+
+    /** While the sent reports take more, no new one is sent. From half of it, the leader is asked for a checkpoint. */
     private static final long MAX_RETAINED_BYTES = 16 << 20;
 
-    private record Retained(long sequence, ByteString rows, long nanos) {}
+    private static final int FILE_OVERHEAD_BYTES = 4096;
+
+    /** The gateway around a reporter. No method may block. */
+    public interface Host {
+        /** Returns the counts since the last call, as {@link UsageTable#encodeRows}. */
+        ByteString takeRows();
+
+        /** May lose the report. */
+        void sendReport(UsageReport report);
+
+        /** Replaces a stored report that has the same incarnation and sequence. */
+        void storeReport(UsageReport report);
+
+        void deleteReport(UsageReport report);
+    }
+
+    /** The retained reports of one incarnation. */
+    private static final class Source {
+        private final long incarnation;
+        private final NavigableMap<Long, UsageReport> reportsBySequence = new TreeMap<>();
+
+        /** What the present leader has; -1 until it has said so. */
+        private long acknowledgedSequence = -1;
+
+        Source(long incarnation) {
+            this.incarnation = incarnation;
+        }
+
+        boolean isAcknowledgedThrough(long sequence) {
+            return acknowledgedSequence >= 0
+                    && reportsBySequence.higherKey(Math.max(sequence, acknowledgedSequence)) == null;
+        }
+    }
 
     private final Scheduler scheduler;
-    private final Supplier<ByteString> rowSource;
-    private final Consumer<UsageReport> sender;
+    private final Host host;
     private final Scheduler.Timer timer;
-    private final Deque<Retained> retained = new ArrayDeque<>();
-    private long retainedBytes;
-    private long lastSequence;
+    private final Source own;
 
-    /** What the present leader has; -1 until it has said so. */
-    private long acknowledgedSequence = -1;
+    /** Those of earlier processes with the same disk. */
+    private final Map<Long, Source> earlierSources = new LinkedHashMap<>();
+
+    private long lastSequence;
+    private long sentSequence;
+
+    /** Of the own reports up to {@link #sentSequence}. */
+    private long retainedBytes;
 
     private boolean awaitingAck;
     private long sentNanos;
+    private boolean finished;
     private @Nullable Runnable onFlushed;
 
-    /** {@code rowSource} takes the counts since its last call, as {@link UsageTable#encodeRows}. {@code sender} may lose a report. */
-    public UsageReporter(Scheduler scheduler, Supplier<ByteString> rowSource, Consumer<UsageReport> sender) {
+    public UsageReporter(Scheduler scheduler, long incarnation, List<UsageReport> storedReports, Host host) {
         this.scheduler = scheduler;
-        this.rowSource = rowSource;
-        this.sender = sender;
+        this.host = host;
+        own = new Source(incarnation);
+        storedReports.forEach(report -> earlierSources
+                .computeIfAbsent(report.getIncarnation(), Source::new)
+                .reportsBySequence
+                .put(report.getSequence(), report));
         sentNanos = scheduler.getNanos();
         timer = scheduler.scheduleRepeating(INTERVAL_NANOS, this::onTick);
     }
 
     public void onLeaderConnected() {
-        acknowledgedSequence = -1;
-        sendEmptyReport();
+        own.acknowledgedSequence = -1;
+        earlierSources.values().forEach(source -> source.acknowledgedSequence = -1);
+        sendProgressQuery(own);
     }
 
     public void onAck(UsageAck ack) {
-        boolean first = acknowledgedSequence < 0;
-        boolean advanced = ack.getSequence() > acknowledgedSequence;
-        acknowledgedSequence = Math.max(acknowledgedSequence, ack.getSequence());
         awaitingAck = false;
-        if (advanced && sendRetainedReport()) {
+        Source source = ack.getIncarnation() == 0 || ack.getIncarnation() == own.incarnation
+                ? own
+                : earlierSources.get(ack.getIncarnation());
+        if (source == null) {
             return;
         }
-        if (onFlushed != null) {
-            flushCounts();
-        } else if (first && !sendNewReport()) {
-            sendEmptyReport();
+        boolean first = source.acknowledgedSequence < 0;
+        boolean advanced = ack.getSequence() > source.acknowledgedSequence;
+        source.acknowledgedSequence = Math.max(source.acknowledgedSequence, ack.getSequence());
+        discardReports(source, ack.getDurableSequence());
+        Runnable callback = onFlushed;
+        if (callback != null && own.reportsBySequence.isEmpty() && earlierSources.isEmpty()) {
+            onFlushed = null;
+            callback.run();
+        } else if (advanced && !sendNextReport() && first) {
+            sendProgressQuery(own);
         }
+    }
+
+    private void discardReports(Source source, long durableSequence) {
+        Map<Long, UsageReport> durableReports = source.reportsBySequence.headMap(durableSequence, true);
+        for (UsageReport report : durableReports.values()) {
+            retainedBytes -= report.getIncarnation() == own.incarnation ? computeStoredBytes(report) : 0;
+            host.deleteReport(report);
+        }
+        durableReports.clear();
+        if (source.reportsBySequence.isEmpty()) {
+            earlierSources.remove(source.incarnation);
+        }
+    }
+
+    private static long computeStoredBytes(UsageReport report) {
+        return FILE_OVERHEAD_BYTES + (long) report.getRows().size();
     }
 
     private void onTick() {
-        boolean silent = scheduler.getNanos() - sentNanos >= MAX_SILENCE_NANOS;
-        boolean sent = !awaitingAck && acknowledgedSequence >= 0 && (sendRetainedReport() || sendNewReport());
-        if (!sent && silent) {
-            sendEmptyReport();
+        ByteString rows = host.takeRows();
+        if (!rows.isEmpty()) {
+            addRows(rows);
         }
-        while (!retained.isEmpty()
-                && retained.element().sequence <= acknowledgedSequence
-                && (retainedBytes > MAX_RETAINED_BYTES
-                        || scheduler.getNanos() - retained.element().nanos > RETENTION_NANOS)) {
-            retainedBytes -= retained.remove().rows.size();
+        boolean silent = scheduler.getNanos() - sentNanos >= MAX_SILENCE_NANOS;
+        if ((awaitingAck || !sendNextReport()) && silent) {
+            sendProgressQuery(own);
         }
     }
 
-    private boolean sendRetainedReport() {
-        if (acknowledgedSequence >= lastSequence) {
+    private void addRows(ByteString rows) {
+        UsageReport unsent = own.reportsBySequence.get(sentSequence + 1);
+        lastSequence = sentSequence + 1;
+        UsageReport report = UsageReport.newBuilder()
+                .setIncarnation(own.incarnation)
+                .setSequence(lastSequence)
+                .setRows(unsent == null ? rows : mergeRows(unsent.getRows(), rows))
+                .setUnfinished(!finished)
+                .build();
+        own.reportsBySequence.put(lastSequence, report);
+        host.storeReport(report);
+    }
+
+    private static ByteString mergeRows(ByteString first, ByteString second) {
+        UsageTable table = new UsageTable(MAX_ROWS);
+        UsageTable.decodeRows(first, UnaryOperator.identity(), table::addRow);
+        UsageTable.decodeRows(second, UnaryOperator.identity(), table::addRow);
+        return table.encodeRows();
+    }
+
+    /** Returns whether it has sent a message. */
+    private boolean sendNextReport() {
+        if (own.acknowledgedSequence < 0) {
             return false;
         }
-        for (Retained report : retained) {
-            if (report.sequence > acknowledgedSequence) {
-                sendReport(report.sequence, report.rows, false);
-                return true;
+        Map.Entry<Long, UsageReport> next = own.reportsBySequence.higherEntry(own.acknowledgedSequence);
+        if (next != null && (next.getKey() <= sentSequence || retainedBytes <= MAX_RETAINED_BYTES)) {
+            if (next.getKey() > sentSequence) {
+                sentSequence = next.getKey();
+                retainedBytes += computeStoredBytes(next.getValue());
             }
+            sendReport(own, next.getValue());
+            return true;
         }
-        return false;
-    }
-
-    private boolean sendNewReport() {
-        ByteString rows = rowSource.get();
-        if (!rows.isEmpty()) {
-            retained.add(new Retained(++lastSequence, rows, scheduler.getNanos()));
-            retainedBytes += rows.size();
-            sendReport(lastSequence, rows, true);
+        for (Source source : earlierSources.values()) {
+            next = source.reportsBySequence.higherEntry(source.acknowledgedSequence);
+            if (next == null || source.acknowledgedSequence < 0) {
+                sendProgressQuery(source);
+            } else {
+                sendReport(source, next.getValue());
+            }
+            return true;
         }
-        return !rows.isEmpty();
+        if (onFlushed != null) {
+            sendProgressQuery(own);
+        }
+        return onFlushed != null;
     }
 
-    private void sendEmptyReport() {
-        sendReport(0, ByteString.EMPTY, acknowledgedSequence >= 0 && !awaitingAck);
+    private void sendProgressQuery(Source source) {
+        sendReport(
+                source,
+                UsageReport.newBuilder().setIncarnation(source.incarnation).build());
     }
 
-    private void sendReport(long sequence, ByteString rows, boolean current) {
+    private void sendReport(Source source, UsageReport report) {
+        boolean last = source.isAcknowledgedThrough(report.getSequence());
+        boolean earlier = source.incarnation != own.incarnation;
         awaitingAck = true;
         sentNanos = scheduler.getNanos();
-        sender.accept(UsageReport.newBuilder()
-                .setSequence(sequence)
-                .setRows(rows)
-                .setCurrent(current)
+        host.sendReport(report.toBuilder()
+                .setCurrent(last && earlierSources.isEmpty())
+                .setCheckpointRequested(last && (earlier || finished) || retainedBytes > MAX_RETAINED_BYTES / 2)
                 .build());
     }
 
-    /** Runs {@code callback} once a leader has every count so far, which may be never. */
+    /** Stores the last counts of a gateway that has stopped serving, and runs {@code callback} once no report is retained, which may be never. */
     public void flushCounts(Runnable callback) {
-        onFlushed = callback;
-        if (!awaitingAck && acknowledgedSequence >= 0) {
-            flushCounts();
-        }
-    }
-
-    private void flushCounts() {
-        Runnable callback = onFlushed;
-        if (!sendRetainedReport() && !sendNewReport() && callback != null) {
-            onFlushed = null;
+        finished = true;
+        ByteString rows = host.takeRows();
+        if (lastSequence > 0 || !rows.isEmpty()) {
+            addRows(rows);
+        } else if (earlierSources.isEmpty()) {
             callback.run();
+            return;
         }
-    }
-
-    /** Whether the present leader, or the last one, takes reports. One of release 0.4.0 does not. */
-    public boolean isAcknowledged() {
-        return acknowledgedSequence >= 0;
+        onFlushed = callback;
+        if (!awaitingAck) {
+            sendNextReport();
+        }
     }
 
     public void close() {

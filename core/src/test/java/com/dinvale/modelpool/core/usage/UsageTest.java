@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.api.proto.UsageAck;
 import com.dinvale.modelpool.api.proto.UsageCheckpoint;
 import com.dinvale.modelpool.api.proto.UsageReport;
+import com.dinvale.modelpool.api.proto.UsageSource;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.core.usage.UsageLedger.Window;
 import com.dinvale.modelpool.core.usage.UsageTable.Counts;
 import com.dinvale.modelpool.core.usage.UsageTable.Part;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -26,11 +29,67 @@ class UsageTest {
 
     private final VirtualScheduler time = new VirtualScheduler();
     private final SplittableRandom random = new SplittableRandom(1);
-    private final UsageReporter reporter = new UsageReporter(time, this::takeRows, this::deliverReport);
+    private final Map<List<Long>, UsageReport> disk = new HashMap<>();
+    private UsageReporter reporter = startReporter(7);
     private UsageTable unreported = new UsageTable(1000);
-    private UsageLedger ledger = new UsageLedger("cluster", UsageCheckpoint.getDefaultInstance(), 0);
+    private UsageLedger ledger = new UsageLedger("cluster", 1, UsageCheckpoint.getDefaultInstance(), 0);
+    private UsageCheckpoint checkpoint = ledger.createCheckpoint();
     private int sessionNumber;
     private double lossRatio;
+
+    private UsageReporter startReporter(long incarnation) {
+        return new UsageReporter(time, incarnation, new ArrayList<>(disk.values()), new UsageReporter.Host() {
+            @Override
+            public ByteString takeRows() {
+                return UsageTest.this.takeRows();
+            }
+
+            @Override
+            public void sendReport(UsageReport report) {
+                deliverReport(report);
+            }
+
+            @Override
+            public void storeReport(UsageReport report) {
+                disk.put(List.of(report.getIncarnation(), report.getSequence()), report);
+            }
+
+            @Override
+            public void deleteReport(UsageReport report) {
+                disk.remove(List.of(report.getIncarnation(), report.getSequence()));
+            }
+        });
+    }
+
+    private void restartGateway(long incarnation) {
+        reporter.close();
+        unreported = new UsageTable(1000);
+        sessionNumber++;
+        reporter = startReporter(incarnation);
+        reporter.onLeaderConnected();
+    }
+
+    private void restartLeader() {
+        ledger = new UsageLedger("cluster", checkpoint.getTerm() + 1, checkpoint, 0);
+        sessionNumber++;
+        reporter.onLeaderConnected();
+    }
+
+    private void flushReporter() {
+        AtomicBoolean flushed = new AtomicBoolean();
+        reporter.flushCounts(() -> flushed.set(true));
+        for (int step = 0; step < 60_000 && !flushed.get(); step++) {
+            time.advanceBy(MILLISECOND);
+        }
+        assertThat(flushed).isTrue();
+    }
+
+    private void serveRequests(int count) {
+        for (int index = 0; index < count; index++) {
+            unreported.addRow(Part.WHOLE, "tenant", "model", "key", RESULT);
+            time.advanceBy(UsageReporter.INTERVAL_NANOS);
+        }
+    }
 
     private ByteString takeRows() {
         ByteString rows = unreported.encodeRows();
@@ -40,9 +99,17 @@ class UsageTest {
 
     private void deliverReport(UsageReport report) {
         sendInSession(() -> {
-            long sequence = ledger.applyReport(7, report, time.getNanos() / MILLISECOND);
-            sendInSession(() ->
-                    reporter.onAck(UsageAck.newBuilder().setSequence(sequence).build()));
+            long sequence = ledger.applyReport(report.getIncarnation(), report, time.getNanos() / MILLISECOND);
+            checkpoint = report.getCheckpointRequested() ? ledger.createCheckpoint() : checkpoint;
+            UsageAck ack = UsageAck.newBuilder()
+                    .setIncarnation(report.getIncarnation())
+                    .setSequence(sequence)
+                    .setDurableSequence(checkpoint.getSourcesList().stream()
+                            .filter(source -> source.getIncarnation() == report.getIncarnation())
+                            .mapToLong(UsageSource::getSequence)
+                            .sum())
+                    .build();
+            sendInSession(() -> reporter.onAck(ack));
         });
     }
 
@@ -79,7 +146,6 @@ class UsageTest {
     void totalsAreExactThroughLeaderChangesFromOldCheckpoints(double messageLossRatio) {
         lossRatio = messageLossRatio;
         reporter.onLeaderConnected();
-        UsageCheckpoint checkpoint = ledger.createCheckpoint();
         Map<String, Long> expected = new HashMap<>();
         for (int step = 1; step <= 20_000; step++) {
             String tenant = "tenant-" + random.nextInt(20);
@@ -88,19 +154,116 @@ class UsageTest {
             time.advanceBy(10 * MILLISECOND);
             checkpoint = step % 1000 == 0 ? ledger.createCheckpoint() : checkpoint;
             if (step % 2713 == 0) {
-                ledger = new UsageLedger("cluster", checkpoint, 0);
-                sessionNumber++;
-                reporter.onLeaderConnected();
+                restartLeader();
             }
         }
-        AtomicBoolean flushed = new AtomicBoolean();
-        reporter.flushCounts(() -> flushed.set(true));
-        for (int step = 0; step < 60_000 && !flushed.get(); step++) {
-            time.advanceBy(MILLISECOND);
-        }
+        flushReporter();
+        restartLeader();
 
-        assertThat(flushed).isTrue();
         assertThat(countByTenant(Window.TOTAL)).isEqualTo(expected);
+        assertThat(ledger.countGaps(Set.of())).isZero();
+        assertThat(disk).isEmpty();
+    }
+
+    @Test
+    void reportsThatOnlyTheLeadersMemoryHadOutlastAnHourWithoutALeader() {
+        reporter.onLeaderConnected();
+        serveRequests(20);
+        lossRatio = 1;
+        serveRequests(18_000);
+        assertThat(disk).hasSizeLessThan(25);
+        lossRatio = 0;
+        restartLeader();
+        time.advanceBy(5000 * MILLISECOND);
+
+        assertThat(countByTenant(Window.TOTAL)).containsExactly(Map.entry("tenant", 18_020L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.1, 1})
+    void crashedGatewaysReportWhatTheirDiskHasOnce(double messageLossRatio) {
+        lossRatio = messageLossRatio;
+        reporter.onLeaderConnected();
+        for (int round = 0; round < 40; round++) {
+            serveRequests(10);
+            checkpoint = random.nextInt(3) == 0 ? ledger.createCheckpoint() : checkpoint;
+            if (random.nextBoolean()) {
+                restartLeader();
+            }
+            restartGateway(100 + round);
+        }
+        lossRatio = 0;
+        flushReporter();
+        restartLeader();
+
+        assertThat(countByTenant(Window.TOTAL)).containsExactly(Map.entry("tenant", 400L));
+        assertThat(ledger.countGaps(Set.of())).isEqualTo(40);
+        assertThat(disk).isEmpty();
+    }
+
+    @Test
+    void gatewayAsksForACheckpointBeforeItsReportsReachTheirLimit() {
+        reporter.onLeaderConnected();
+        serveRequests(10_000);
+        time.advanceBy(1000 * MILLISECOND);
+
+        assertThat(countByTenant(Window.TOTAL)).containsExactly(Map.entry("tenant", 10_000L));
+        assertThat(disk).hasSizeLessThan(2100);
+    }
+
+    @Test
+    void skippedReportsAndDisconnectedGatewaysCountAsGaps() {
+        UsageReport.Builder report = UsageReport.newBuilder().setUnfinished(true);
+        ledger.applyReport(7, report.setSequence(1).build(), 0);
+        assertThat(ledger.countGaps(Set.of(7L))).isZero();
+        assertThat(ledger.countGaps(Set.of())).isOne();
+
+        ledger.applyReport(7, report.setSequence(3).setUnfinished(false).build(), 0);
+        assertThat(ledger.countGaps(Set.of(7L))).isOne();
+        assertThat(ledger.countGaps(Set.of())).isOne();
+    }
+
+    @Test
+    void checkpointWithOnlySlotTimeIsNewer() {
+        unreported.addRow(Part.WHOLE, "tenant", "model", "key", new Counts(0, 0, 0, 500));
+        ledger.applyReport(
+                7, UsageReport.newBuilder().setSequence(1).setRows(takeRows()).build(), 0);
+
+        assertThat(UsageCheckpoints.supersedes(ledger.createCheckpoint(), checkpoint))
+                .isTrue();
+        assertThat(UsageCheckpoints.supersedes(checkpoint, ledger.createCheckpoint()))
+                .isFalse();
+    }
+
+    @Test
+    void leaderContinuesTheLatestTermAndDoesNotCountAnEmptyDisk() {
+        List<String> members = List.of("a", "b", "c");
+        UsageCheckpoint empty = UsageCheckpoint.getDefaultInstance();
+        UsageCheckpoint abandoned =
+                checkpoint.toBuilder().setReportCount(9).setRequestCount(90).build();
+        UsageCheckpoint durable = checkpoint.toBuilder()
+                .setTerm(2)
+                .setReportCount(5)
+                .setRequestCount(50)
+                .build();
+
+        assertThat(UsageCheckpoints.selectNewest("cluster", members, Map.of("a", abandoned, "b", durable)))
+                .contains(durable);
+        assertThat(UsageCheckpoints.selectNewest("cluster", members, Map.of("a", abandoned, "b", empty)))
+                .isEmpty();
+        assertThat(UsageCheckpoints.selectNewest("cluster", members, Map.of("a", empty, "b", empty, "c", durable)))
+                .contains(durable);
+    }
+
+    @Test
+    void checkpointWithoutATermIsOrderedByItsRequests() {
+        UsageCheckpoint released =
+                checkpoint.toBuilder().clearTerm().setRequestCount(50).build();
+        UsageCheckpoint continued = new UsageLedger("cluster", 3, released, 0).createCheckpoint();
+
+        assertThat(UsageCheckpoints.supersedes(released, checkpoint)).isTrue();
+        assertThat(UsageCheckpoints.supersedes(continued, released)).isTrue();
+        assertThat(continued.getRequestCount()).isEqualTo(50);
     }
 
     @Test
@@ -123,7 +286,7 @@ class UsageTest {
         ledger.applyReport(
                 7, UsageReport.newBuilder().setSequence(1).setRows(takeRows()).build(), 0);
         assertThat(countByTenant(Window.TOTAL)).containsOnlyKeys("tenant");
-        ledger = new UsageLedger("other", ledger.createCheckpoint(), 0);
+        ledger = new UsageLedger("other", 1, ledger.createCheckpoint(), 0);
 
         assertThat(countByTenant(Window.TOTAL)).isEmpty();
     }

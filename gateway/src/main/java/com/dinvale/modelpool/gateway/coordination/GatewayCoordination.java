@@ -27,7 +27,6 @@ import com.dinvale.modelpool.core.quota.QuotaManager;
 import com.dinvale.modelpool.core.recovery.EpochPromises;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
 import com.dinvale.modelpool.core.tenant.TenantShares;
-import com.dinvale.modelpool.core.usage.UsageReporter;
 import com.dinvale.modelpool.gateway.backend.ByteBufPayloads;
 import com.dinvale.modelpool.gateway.backend.RoutingBackend;
 import com.dinvale.modelpool.gateway.telemetry.UsageMeter;
@@ -74,8 +73,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     private final GatewayCoordinator coordinator;
     private final SlowGatewayDetector slowDetector;
     private final LeaderLink leaderLink;
-    private final UsageMeter usage = new UsageMeter();
-    private final UsageReporter usageReporter;
+    private final UsageUplink usage;
     private final GatewayAddresses addresses = new GatewayAddresses();
     private final Map<String, Long> preferredIncarnations = new HashMap<>();
     private Runnable peerReturnListener = () -> {};
@@ -125,7 +123,11 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         coordinator = core.getCoordinator();
         slowDetector = core.getSlowDetector();
         backend = new RoutingBackend(transport, core.getRouter(), this::reportDemand);
-        usageReporter = new UsageReporter(transport.getLoop(), usage::takeRows, this::reportUsage);
+        usage = new UsageUplink(
+                settings.dataDirectory().resolve("usage-" + settings.id()),
+                hello.getIncarnation(),
+                loop,
+                this::reportUsage);
         coordinator.awaitLeader();
         leaderLink = new LeaderLink(transport, controllers, new LeaderListener());
     }
@@ -159,20 +161,16 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     }
 
     public UsageMeter getUsageMeter() {
-        return usage;
+        return usage.getMeter();
     }
 
     private void reportUsage(UsageReport report) {
         leaderLink.send(NodeMessage.newBuilder().setUsageReport(report));
     }
 
-    /** Runs {@code callback} once the leader has this gateway's usage, at once without a leader, and perhaps never. */
-    public void flushUsage(Runnable callback) {
-        if (leaderLink.isConnected() && usageReporter.isAcknowledged()) {
-            usageReporter.flushCounts(callback);
-        } else {
-            callback.run();
-        }
+    /** Saves the last usage of a gateway that has stopped serving. Blocks, so it must be called from another thread. */
+    public void flushUsage() {
+        usage.flushAndClose();
     }
 
     private void reportDemand(DemandReport report) {
@@ -239,7 +237,6 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     public void close() {
         backend.close();
         core.close();
-        usageReporter.close();
         leaderLink.close();
         mesh.close();
         store.close();
@@ -278,7 +275,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
 
         @Override
         public void recordSlotTime(Caller caller, String modelName, long slotNanos) {
-            usage.recordSlotTime(caller, modelName, slotNanos);
+            usage.getMeter().recordSlotTime(caller, modelName, slotNanos);
         }
 
         @Override
@@ -386,14 +383,14 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         @Override
         public void onWelcome(Welcome welcome) {
             coordinator.onLeaderConnected();
-            usageReporter.onLeaderConnected();
+            usage.onLeaderConnected();
         }
 
         @Override
         public void onLeaderMessage(ControllerMessage message) {
             core.onLeaderMessage(message);
             if (message.hasUsageAck()) {
-                usageReporter.onAck(message.getUsageAck());
+                usage.onAck(message.getUsageAck());
             }
         }
 
@@ -432,6 +429,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         public void onLeaderLost() {
             sessionCount++;
             coordinator.onLeaderLost();
+            usage.onLeaderLost();
         }
 
         @Override

@@ -3,20 +3,18 @@ package com.dinvale.modelpool.gateway.telemetry;
 import com.dinvale.modelpool.api.Caller;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.core.usage.UsageReporter;
 import com.dinvale.modelpool.core.usage.UsageTable;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's usage since its last report. Thread-safe. */
 public final class UsageMeter {
-    /** Reached only while no leader takes reports. */
-    private static final int MAX_ROWS = 32_768;
-
     private static final UsageTable.Counts RESULT = new UsageTable.Counts(1, 1, 0, 0);
     private static final UsageTable.Counts REFUSAL = new UsageTable.Counts(1, 0, 1, 0);
     private static final UsageTable.Counts FAILURE = new UsageTable.Counts(1, 0, 0, 0);
 
-    private UsageTable table = new UsageTable(MAX_ROWS);
+    private UsageTable table = new UsageTable(UsageReporter.MAX_ROWS);
 
     /** {@code reason} is null for a result. */
     public void recordReply(Caller caller, String modelName, @Nullable Reason reason) {
@@ -42,7 +40,7 @@ public final class UsageMeter {
                 return ByteString.EMPTY;
             }
             taken = table;
-            table = new UsageTable(MAX_ROWS);
+            table = new UsageTable(UsageReporter.MAX_ROWS);
         }
         return taken.encodeRows();
     }
