@@ -1,11 +1,11 @@
 package com.dinvale.modelpool.api.format;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.IterativeGzipStream;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /** Streams the entries of a ZIP, tar or tar.gz archive in constant memory. */
@@ -27,7 +27,7 @@ public final class ArchiveReader {
                 return;
             }
             try (InputStream stored = source.openRange(0, source.getSize());
-                    InputStream input = type == FileType.TAR ? stored : new GZIPInputStream(stored, BUFFER_BYTES)) {
+                    InputStream input = type == FileType.TAR ? stored : new IterativeGzipStream(stored, BUFFER_BYTES)) {
                 TarReader.visitEntries(new BufferedInputStream(input, BUFFER_BYTES), visitor);
             }
         } catch (ZipException | EOFException e) {

@@ -2,12 +2,12 @@ package com.dinvale.modelpool.api.format;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.dinvale.modelpool.api.IterativeGzipStream;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +19,13 @@ public enum FileType {
     // PyTorch names every entry ARCHIVE/NAME, and begins with the code's or a tensor's record.
     TORCHSCRIPT(
             ModelFormat.TORCHSCRIPT,
-            "PK\3\4.{26}[^/]{1,255}/(data/0|code/__torch__[^\0]{0,255}?|data\\.pkl|extra/[^\0]{1,255}?)FB"),
+            "PK\3\4.{26}[^/\0-\37]{1,255}/(data/0|code/__torch__[^\0]{0,255}?|data\\.pkl|extra/[^\0]{1,255}?)FB"),
     ZIP("a ZIP archive", "PK\3\4"),
     EMPTY_ZIP("an empty ZIP archive", "PK\5\6"),
+    XGBOOST(ModelFormat.XGBOOST, "binf|\\{(\\s*\"|L\0{7}\7|[iU]\7)learner"),
     SYNTHETIC(ModelFormat.SYNTHETIC, "[ \t]*\\{[^\n]*\"compute_ms\""),
     ORT(ModelFormat.ORT, ".{4}ORTM"),
     ONNX(ModelFormat.ONNX, "\\x08[\\x01-\\x3f][\\x12\\x1a\\x22\\x28\\x32\\x3a\\x42\\x72]"),
-    XGBOOST(ModelFormat.XGBOOST, "binf|\\{(\\s*\"|L\0{7}\7|[iU]\7)learner"),
     LIGHTGBM(ModelFormat.LIGHTGBM, "tree\r?\nversion="),
     TORCH_CHECKPOINT(
             "a PyTorch checkpoint, which lacks the model's code (save it with torch.jit.save, export it to ONNX, or add a model.py)",
@@ -131,7 +131,7 @@ public enum FileType {
     }
 
     private static FileType detectCompressedType(byte[] head) {
-        try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(head))) {
+        try (InputStream input = new IterativeGzipStream(new ByteArrayInputStream(head), TarReader.BLOCK_BYTES)) {
             byte[] block = input.readNBytes(TarReader.BLOCK_BYTES);
             if (TarReader.isHeader(block)) {
                 return TAR_GZIP;
