@@ -97,6 +97,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             criteria.requireSharedSlot();
         }
         queue = route.getQueue(digest);
+        route.openCallCount++;
         timeoutNanos = Math.clamp(caller.getTimeoutNanos(), 0, model.getPolicy().getDeadlineNanos());
     }
 
@@ -618,6 +619,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             route.onCallFinished(this, inputBytes);
         }
         state = State.FINISHED;
+        route.openCallCount--;
         recordUnprovenFailure(false);
         if (deadlineTimer != null) {
             deadlineTimer.cancel();

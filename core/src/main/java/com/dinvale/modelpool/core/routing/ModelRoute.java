@@ -71,6 +71,9 @@ final class ModelRoute<P> {
     private boolean announced;
 
     private long usedNanos;
+
+    /** The calls that have not finished, including those that await a token. */
+    int openCallCount;
     /** The digest of all serving versions; empty if they have several. */
     private String servingDigest = "";
 
@@ -128,17 +131,21 @@ final class ModelRoute<P> {
         usedNanos = model.gateway.scheduler.getNanos();
     }
 
-    /** Whether only replicas in shared processes refer to this route. A call that is not admitted yet ends within the model's deadline. */
+    /** Whether only replicas in shared processes refer to this route. */
     boolean isIdle() {
         return ownProcessReplicas.isEmpty()
                 && model.getInFlightCount() == 0
                 && signatureWaits.isEmpty()
-                && occupancy.getCallCount() == 0
+                && openCallCount == 0
                 && !quarantine.hasSuspects()
                 && !servingQueue.loads.isLoading()
-                && queuesByDigest.values().stream().noneMatch(queue -> queue.loads.isLoading())
-                && model.gateway.scheduler.getNanos() - usedNanos
-                        > model.getPolicy().getDeadlineNanos() + THRESHOLDS.blockExpiryNanos();
+                && queuesByDigest.values().stream().noneMatch(queue -> queue.loads.isLoading());
+    }
+
+    /** Whether the route may still know of a blocked or stalled load, which a new one would not. */
+    boolean isRecentlyUsed() {
+        return model.gateway.scheduler.getNanos() - usedNanos
+                <= model.getPolicy().getDeadlineNanos() + THRESHOLDS.blockExpiryNanos();
     }
 
     void applyRouting(ModelRouting routing) {
@@ -222,7 +229,7 @@ final class ModelRoute<P> {
     }
 
     /** See {@link Router#awaitSignature}. */
-    void awaitSignature(String digest, Consumer<@Nullable Failure> onEnded) {
+    Runnable awaitSignature(String digest, Consumer<@Nullable Failure> onEnded) {
         ModelPolicy policy = model.getPolicy();
         String block = servingQueue.loads.describeBlock(model.gateway.scheduler.getNanos());
         if (findSignature(digest) != null
@@ -231,19 +238,19 @@ final class ModelRoute<P> {
                 || (policy.hasMaxReplicas() && policy.getMaxReplicas() == 0)
                 || (!digest.isEmpty() && model.getRoles().findLoadRefusalReason(digest) != null)) {
             onEnded.accept(null);
-            return;
+            return Router.NO_WAIT;
         }
         statistics.markActive();
         announceIfCold();
         if (block != null) {
             onEnded.accept(createSignatureRefusal(block));
-        } else {
-            signatureWaits.addWait(
-                    digest,
-                    policy.getDeadlineNanos(),
-                    () -> createSignatureRefusal("its load has not finished yet"),
-                    onEnded);
+            return Router.NO_WAIT;
         }
+        return signatureWaits.addWait(
+                digest,
+                policy.getDeadlineNanos(),
+                () -> createSignatureRefusal("its load has not finished yet"),
+                onEnded);
     }
 
     private Failure createSignatureRefusal(String cause) {

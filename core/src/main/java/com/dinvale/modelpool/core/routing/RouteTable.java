@@ -21,6 +21,9 @@ final class RouteTable<P> {
     /** Up to this many routes, idle ones keep their measurements and counters. */
     static final int RETAINED_ROUTE_COUNT = 1024;
 
+    /** From this many routes on, idle ones are dropped even if they were used recently. A route takes about 4.5 kB. */
+    static final int MAX_IDLE_ROUTE_COUNT = 8192;
+
     /** With each new route, so many old ones are checked. At most a third of the routes are then idle. */
     private static final int CHECKS_PER_ROUTE = 3;
 
@@ -65,8 +68,12 @@ final class RouteTable<P> {
 
     private void dropIdleRoutes() {
         for (int count = 0; count < CHECKS_PER_ROUTE && routes.size() >= RETAINED_ROUTE_COUNT; count++) {
+            boolean full = routes.size() >= MAX_IDLE_ROUTE_COUNT;
             ModelRoute<P> route = routes.pollFirstEntry().getValue();
-            if (!route.isIdle() || !followsFromPolicy(route.model.getRoles().routing(), route.model.getPolicy())) {
+            boolean retained = route.isRecentlyUsed() && (!full || route.model.isCritical());
+            if (retained
+                    || !route.isIdle()
+                    || !followsFromPolicy(route.model.getRoles().routing(), route.model.getPolicy())) {
                 routes.put(route.model.name, route);
             } else {
                 listener.accept(route.model.name);

@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * @param <P> payloads, which the router passes on without reading them
  */
 public final class Router<P> {
+    /** What {@link #awaitSignature} returns if it has ended already. */
+    public static final Runnable NO_WAIT = () -> {};
+
     private static final int MAX_QUOTED_LENGTH = 128;
 
     private final RoutingContext context;
@@ -208,27 +211,35 @@ public final class Router<P> {
 
     /** Whether a replica is routable; an empty {@code digest} stands for any approved one. */
     public boolean isModelReady(String modelName, String digest) {
-        ModelRoute<P> route = routes.openRoute(modelName);
+        ModelRoute<P> route = openRouteIfLoaded(modelName);
         return route != null && route.replicas.hasReplica(digest);
+    }
+
+    /** Creates no route for a model without a replica, so that a scan of the pool's models retains no memory. */
+    private @Nullable ModelRoute<P> openRouteIfLoaded(String modelName) {
+        return routes.findRoute(modelName) != null || workers.stream().anyMatch(worker -> worker.listsModel(modelName))
+                ? routes.openRoute(modelName)
+                : null;
     }
 
     /** Returns the signature that a replica reported; for an empty {@code digest}, that of a version that serves. */
     public @Nullable ModelSignature findSignature(String modelName, String digest) {
-        ModelRoute<P> route = routes.openRoute(modelName);
+        ModelRoute<P> route = openRouteIfLoaded(modelName);
         return route == null ? null : route.findSignature(digest);
     }
 
     /**
      * Has a replica loaded if {@link #findSignature} needs one. {@code onEnded} runs once, now or later. It gets null when
      * the signature is known or the version is not one that loads, and otherwise the reason why no replica came.
+     * Returns the action that cancels the wait, after which {@code onEnded} does not run.
      */
-    public void awaitSignature(String modelName, String digest, Consumer<@Nullable Failure> onEnded) {
+    public Runnable awaitSignature(String modelName, String digest, Consumer<@Nullable Failure> onEnded) {
         ModelRoute<P> route = routes.openRoute(modelName);
         if (route == null) {
             onEnded.accept(null);
-        } else {
-            route.awaitSignature(digest, onEnded);
+            return NO_WAIT;
         }
+        return route.awaitSignature(digest, onEnded);
     }
 
     /** Refuses further requests with {@code DRAINING}; admitted ones go on. */

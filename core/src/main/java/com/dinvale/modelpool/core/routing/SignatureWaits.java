@@ -46,9 +46,16 @@ final class SignatureWaits {
         return waits.size();
     }
 
-    /** {@code onEnded} runs once: in {@link #endWaits}, or with the result of {@code timeout}. */
-    void addWait(String digest, long deadlineNanos, Supplier<Failure> timeout, Consumer<@Nullable Failure> onEnded) {
-        waits.add(new Wait(digest, Math.max(MIN_TIMEOUT_NANOS, deadlineNanos), timeout, onEnded));
+    /** {@code onEnded} runs once, in {@link #endWaits} or with the result of {@code timeout}, unless the returned action cancels the wait. */
+    Runnable addWait(
+            String digest, long deadlineNanos, Supplier<Failure> timeout, Consumer<@Nullable Failure> onEnded) {
+        Wait wait = new Wait(digest, Math.max(MIN_TIMEOUT_NANOS, deadlineNanos), timeout, onEnded);
+        waits.add(wait);
+        return () -> {
+            if (waits.remove(wait)) {
+                wait.timer.cancel();
+            }
+        };
     }
 
     void endWaits(Predicate<String> digestFilter, @Nullable Failure failure) {

@@ -289,9 +289,13 @@ public final class WorkerConnection<P> {
         return statuses.stream().mapToInt(ReplicaStatus::getExclusiveSlots).sum();
     }
 
+    boolean listsModel(String modelName) {
+        return !listing.getReplicas(modelName).isEmpty();
+    }
+
     /** Must follow the creation of the model's route, and its removal for idleness. */
     void onRouteChanged(String modelName) {
-        if (!listing.getReplicas(modelName).isEmpty()) {
+        if (listsModel(modelName)) {
             updateModel(modelName);
         }
     }

@@ -2,6 +2,8 @@ package com.dinvale.modelpool.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.Caller;
+import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -409,6 +411,38 @@ class OnDemandLoadTest {
         assertThat(outcomes.get("model")).isEqualTo("OK");
         assertThat(router.findSignature("model", "")).isEqualTo(signature);
         assertThat(outcomes.get("broken")).contains("MODEL_LOADING", "loads keep failing");
+    }
+
+    @Test
+    void cancelledMetadataCallStopsWaiting() {
+        startPool(1, 2, List.of("model"));
+        Router<String> router = pool.gateways.getFirst().router;
+        List<String> endedCalls = new ArrayList<>();
+
+        router.awaitSignature("model", "", _ -> endedCalls.add("cancelled")).run();
+        router.awaitSignature("model", "", _ -> endedCalls.add("open"));
+
+        assertThat(router.summarizeModels(List.of("model")).getFirst().waitingCount())
+                .isEqualTo(1);
+        pool.advanceSeconds(11);
+        assertThat(endedCalls).containsExactly("open");
+    }
+
+    @Test
+    void scanOfThePoolRetainsABoundedNumberOfRoutes() {
+        List<String> names = listNames("model-", 10_000);
+        startPool(1, 2, names);
+        Router<String> router = pool.gateways.getFirst().router;
+
+        assertThat(names).noneMatch(name -> router.isModelReady(name, ""));
+        assertThat(router.summarizeModels(names)).isEmpty();
+
+        pool.gateways.getFirst().sendRequest("model-0", _ -> {});
+
+        names.forEach(name -> router.recordRefusal(name, Caller.ANONYMOUS, Reason.QUOTA_EXCEEDED));
+
+        assertThat(router.summarizeModels(names)).hasSizeBetween(8000, 8192);
+        assertThat(router.summarizeModels(List.of("model-0"))).hasSize(1);
     }
 
     @Test
