@@ -87,6 +87,18 @@ public final class UnpackedEnvironment implements AutoCloseable {
         }
     }
 
+    /** Returns about how much disk space {@code archive} unpacks to, as far as it can be read. */
+    public static long measureArchive(Path archive) {
+        AtomicLong totalBytes = new AtomicLong();
+        try {
+            ArchiveReader.visitEntries(
+                    ByteSource.ofFile(archive), entry -> totalBytes.addAndGet(entry.sizeBytes() + DISK_BLOCK_BYTES));
+            return totalBytes.get();
+        } catch (IOException e) {
+            return totalBytes.get();
+        }
+    }
+
     private void extractEntry(ArchiveExtractor extractor, ArchiveEntry entry) throws IOException {
         if (extractor.isRepetition(entry)) {
             return;

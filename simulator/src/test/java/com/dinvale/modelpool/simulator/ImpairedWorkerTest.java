@@ -349,6 +349,38 @@ class ImpairedWorkerTest {
                 .isEmpty();
     }
 
+    @Test
+    void occasionalRequestsThatFailEverywhereImpairNoWorker() {
+        startPool(2, 5);
+        world.workers.forEach(worker -> worker.failing = true);
+        world.time.advanceBy(30 * SECOND);
+
+        assertThat(listImpairments()).isEmpty();
+    }
+
+    @Test
+    void reserveThatFitsOnlyOnAnImpairedWorkerIsLoadedThere() {
+        startPool(3, 1);
+        WorkerNode gray = findHolder();
+        gray.spec = gray.spec.toBuilder().putLabels("disk", "nvme").build();
+        gray.killProcess();
+        gray.startProcess();
+        world.time.advanceBy(5 * SECOND);
+        String model = MODELS.getFirst();
+        operator.changeModel("select", model, policy -> policy.putWorkerSelector("disk", "nvme"));
+        world.time.advanceBy(10 * SECOND);
+        flapLinks(List.of(gray), world.gateways, 400 * MILLISECOND, 200 * MILLISECOND);
+        world.time.advanceBy(15 * SECOND);
+        assertThat(describeWorker(gray).impaired()).isTrue();
+
+        gray.killProcess();
+        gray.startProcess();
+        world.time.advanceBy(10 * SECOND);
+
+        assertThat(listHolders(model, ReplicaState.READY)).hasSize(1);
+        assertThat(describeWorker(gray).impaired()).isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void failingModelImpairsAWorkerOnlyIfItWorksOnOthers(boolean failsEverywhere) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +59,26 @@ class ThreadedReserveTest {
 
         assertReserve(4, 8);
         assertThat(pool.describeModel("model").execution()).isEqualTo(new ModelView.Execution(4, 1, 1, 0));
+    }
+
+    @Test
+    void changeOfThreadsThatWaitsInAPoolWithZonesEndsNoRound() {
+        for (String zone : List.of("a", "b")) {
+            pool.startWorker(
+                    "worker-" + zone,
+                    SimulatedPool.createSpec(5, 4096, 1).toBuilder()
+                            .setZone(zone)
+                            .build());
+        }
+        pool.addModels(
+                pool.createModel("model", Priority.CRITICAL, 100, 100, 4, 1).setStandbyReplicas(0),
+                pool.createModel("other", Priority.STANDARD, 100, 100, 0, 1));
+        pool.advanceSeconds(10);
+
+        pool.updateModel("model", model -> model.setThreads(2));
+        pool.advanceSeconds(10);
+
+        assertThat(pool.listPinned("model")).hasSize(1);
     }
 
     @Test

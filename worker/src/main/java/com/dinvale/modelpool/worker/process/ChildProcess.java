@@ -152,13 +152,18 @@ final class ChildProcess {
         }
     }
 
+    /** Returns the directory with the unpacked archive and the program's {@code HOME}. Thread-safe. */
+    Path getDirectory() {
+        return context.command().getWorkingDirectory().resolve(Long.toString(launchId));
+    }
+
     private void removeRemains(long pid) {
         if (hasProgram) {
             // The id of a process group is not reused while it has members.
             Linux.sendSignal(-pid, Linux.SIGKILL);
         }
         descendants.values().forEach(ProcessHandle::destroyForcibly);
-        Path directory = context.command().getWorkingDirectory().resolve(Long.toString(launchId));
+        Path directory = getDirectory();
         if (Files.exists(directory)) {
             // Thousands of files would delay the start of the next process.
             Thread.ofPlatform().name("replica-cleanup").daemon().start(() -> {

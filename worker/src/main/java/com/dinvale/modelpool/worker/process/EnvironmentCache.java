@@ -37,6 +37,20 @@ public final class EnvironmentCache {
 
     private long createdCount;
 
+    /** The disk has less space than an environment unpacks to. */
+    static final class DiskFullException extends OperationFailedException {
+        private final long neededBytes;
+
+        DiskFullException(String digest, long neededBytes, IOException cause) {
+            super("the disk is full: the environment " + digest + " unpacks to " + neededBytes + " bytes", cause);
+            this.neededBytes = neededBytes;
+        }
+
+        long getNeededBytes() {
+            return neededBytes;
+        }
+    }
+
     public EnvironmentCache(Executor loop, Path directory) {
         this.loop = loop;
         this.directory = directory;
@@ -100,6 +114,10 @@ public final class EnvironmentCache {
                 }
                 return result;
             } catch (IOException e) {
+                long neededBytes = UnpackedEnvironment.measureArchive(image.path());
+                if (directory.getParent().toFile().getUsableSpace() < neededBytes) {
+                    throw new DiskFullException(digest, neededBytes, e);
+                }
                 throw new OperationFailedException(
                         "cannot unpack the environment " + digest + ": " + ErrorMessages.describeError(e), e);
             } catch (InvalidInputException e) {
@@ -137,6 +155,13 @@ public final class EnvironmentCache {
                 deleteEnvironment();
             }
             return change == null ? null : "the environment " + digest + " is damaged: " + change;
+        }
+
+        /** Frees the disk of the cache's environments that no replica uses. */
+        void deleteUnusedEnvironments() {
+            while (!unused.isEmpty()) {
+                unused.remove().deleteEnvironment();
+            }
         }
 
         public void release() {

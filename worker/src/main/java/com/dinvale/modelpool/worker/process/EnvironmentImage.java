@@ -40,6 +40,7 @@ public record EnvironmentImage(ArtifactImage artifact, EnvironmentCache.Environm
 
     @Override
     public void freeDiskSpace(long byteCount) {
+        environment.deleteUnusedEnvironments();
         artifact.freeDiskSpace(byteCount);
     }
 

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.worker.process;
 
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import io.netty.buffer.ByteBuf;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -9,4 +10,7 @@ import org.jspecify.annotations.Nullable;
 public interface HostedInstance extends ReplicaHost.Instance<ByteBuf> {
     /** Completes on the loop once the replica has been stopped, and no process can open its artifact any longer. */
     CompletableFuture<@Nullable Void> getExit();
+
+    /** Returns the disk space that the load is known to need if it has failed, and otherwise nothing. */
+    OptionalLong getFailedLoadBytes();
 }

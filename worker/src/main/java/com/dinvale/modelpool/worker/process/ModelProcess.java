@@ -2,11 +2,13 @@ package com.dinvale.modelpool.worker.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.ByteSizes;
 import com.dinvale.modelpool.api.ExecutionShape;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.ProcessSharing;
 import com.dinvale.modelpool.api.proto.InputChecksum;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.artifact.VerifiedImage;
@@ -26,6 +28,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -75,6 +78,10 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
     /** The least {@code memory} with which the archive may be unpacked. */
     private long minMemoryBytes;
 
+    /** What the archive or the environment unpacks to, if the disk was too full for that. */
+    private long unpackedBytes;
+
+    private boolean loadFailed;
     private long reservedNanos;
     private long connectedNanos;
     private long handOverNanos;
@@ -108,6 +115,28 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
     @Override
     public CompletableFuture<@Nullable Void> getExit() {
         return exit;
+    }
+
+    @Override
+    public OptionalLong getFailedLoadBytes() {
+        return loadFailed
+                ? OptionalLong.of(unpackedBytes + (artifact == null ? image.getSizeBytes() : 0))
+                : OptionalLong.empty();
+    }
+
+    Priority getPriority() {
+        return model.getPriority();
+    }
+
+    Path getDirectory() {
+        return child.getDirectory();
+    }
+
+    void rejectForDiskSpace(long fileBytes) {
+        reportFailure(
+                ReplicaFailure.Kind.REJECTED,
+                "its files, with those in HOME and TMPDIR, take " + ByteSizes.formatSize(fileBytes)
+                        + " of the worker's full disk, which a critical model's load needs");
     }
 
     boolean isAwaitingArtifact() {
@@ -195,6 +224,10 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
         if (failure != null) {
             Throwable cause =
                     failure instanceof CompletionException ? Objects.requireNonNull(failure.getCause()) : failure;
+            if (cause instanceof EnvironmentCache.DiskFullException full) {
+                unpackedBytes = full.getNeededBytes();
+                image.freeDiskSpace(unpackedBytes);
+            }
             reportFailure(
                     cause instanceof InvalidInputException
                             ? ReplicaFailure.Kind.LOAD_FAILED
@@ -282,11 +315,11 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
             case ModelProtocol.DETAIL -> failureDetail = body.toString(UTF_8);
             case ModelProtocol.OUT_OF_MEMORY -> reportExcessMemory();
             case ModelProtocol.DISK_FULL -> {
-                long neededBytes = body.readLong();
-                image.freeDiskSpace(neededBytes);
+                unpackedBytes = body.readLong();
+                image.freeDiskSpace(unpackedBytes);
                 reportFailure(
                         ReplicaFailure.Kind.FETCH_FAILED,
-                        "the disk is full: the archive unpacks to " + neededBytes + " bytes");
+                        "the disk is full: the archive unpacks to " + unpackedBytes + " bytes");
             }
             case ModelProtocol.FILES_EVICTED ->
                 reportFailure(
@@ -518,6 +551,7 @@ public final class ModelProcess implements HostedInstance, ModelConnection.Liste
 
     private void reportFailure(ReplicaFailure.Kind kind, ReplicaCrash.Cause cause, String message) {
         if (state != State.STOPPED && !reportChangedArtifact()) {
+            loadFailed |= isLoading();
             List<InputChecksum> inputs = runner == null ? List.of() : runner.listInputs();
             if (!inputs.isEmpty()) {
                 events.onCrashed(cause, inputs);

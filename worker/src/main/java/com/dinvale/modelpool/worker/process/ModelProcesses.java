@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Isolation;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.artifact.transfer.WorkerArtifacts;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.runtime.Linux;
@@ -41,6 +42,7 @@ public final class ModelProcesses implements AutoCloseable {
     private final IdleTimeWait idleWait;
     private final SpareProcesses spares;
     private final SharedProcesses shared;
+    private final DiskReclaimer diskReclaimer;
     private final ModelSocket listener;
     private final int directoryDescriptor;
     private final PauseAwareClock watchdogClock;
@@ -98,6 +100,7 @@ public final class ModelProcesses implements AutoCloseable {
         context.reservations().addReclaimable(spares);
         shared = new SharedProcesses(context, spares, () -> nextLaunchId++);
         context.reservations().addReclaimable(shared);
+        diskReclaimer = new DiskReclaimer(context, processesByLaunchId::values);
         launcher.execute(Linux::disableTimerSlack);
         // A socket's path is limited to 107 bytes, which a data directory may exceed.
         listener = listen("/proc/self/fd/" + directoryDescriptor + "/" + ModelProtocol.SOCKET_NAME);
@@ -173,9 +176,13 @@ public final class ModelProcesses implements AutoCloseable {
     /** Returns a replica whose load has not been started, in the kind of process that its {@code isolation} names. */
     public HostedInstance createInstance(
             ModelPolicy model, boolean urgent, ReplicaHost.Events events, ArtifactImage image) {
-        return model.getIsolation() == Isolation.ISOLATION_SHARED
+        HostedInstance instance = model.getIsolation() == Isolation.ISOLATION_SHARED
                 ? new SharedReplica(context, shared, model, events, image)
                 : createProcess(model, urgent, events, image);
+        if (urgent && model.getPriority() == Priority.CRITICAL) {
+            instance.getExit().thenRun(() -> instance.getFailedLoadBytes().ifPresent(diskReclaimer::reclaimSpace));
+        }
+        return instance;
     }
 
     /** Returns a replica with a process of its own. If it is {@code urgent}, it takes the spare process of its kind. */

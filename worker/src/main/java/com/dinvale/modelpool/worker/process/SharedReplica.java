@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +46,7 @@ final class SharedReplica implements HostedInstance, LoadReservations.Load {
     private boolean loading;
 
     private boolean stopped;
+    private boolean fetchFailed;
 
     /** Names it in its process, once it has one. */
     int id;
@@ -67,6 +69,11 @@ final class SharedReplica implements HostedInstance, LoadReservations.Load {
     @Override
     public CompletableFuture<@Nullable Void> getExit() {
         return exit;
+    }
+
+    @Override
+    public OptionalLong getFailedLoadBytes() {
+        return fetchFailed ? OptionalLong.of(image.getSizeBytes()) : OptionalLong.empty();
     }
 
     @Override
@@ -215,6 +222,7 @@ final class SharedReplica implements HostedInstance, LoadReservations.Load {
 
     void reportFailure(ReplicaFailure.Kind kind, String message) {
         if (!stopped) {
+            fetchFailed |= kind == ReplicaFailure.Kind.FETCH_FAILED;
             events.onFailed(kind, message);
         }
     }

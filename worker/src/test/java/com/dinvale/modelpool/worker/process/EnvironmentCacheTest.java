@@ -2,6 +2,7 @@ package com.dinvale.modelpool.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.artifact.ArtifactLease;
@@ -97,6 +98,28 @@ class EnvironmentCacheTest {
                 .contains("'venv/module.py' has changed");
         assertThat(acquireEnvironment(archive).getPrefix().join().resolve("module.py"))
                 .hasContent("1");
+    }
+
+    @Test
+    void fullDiskNamesTheSpaceThatTheEnvironmentNeeds(@TempDir Path disk) throws Exception {
+        Path archive = packEnvironment("ln -s /bin/sh bin/python && head -c 3000000 /dev/zero >library.so");
+        assumeTrue(
+                new ProcessBuilder("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", disk.toString())
+                                .start()
+                                .waitFor()
+                        == 0,
+                "mounting a small file system needs root");
+        try {
+            cache = new EnvironmentCache(loop, disk.resolve("environments"));
+
+            assertThatThrownBy(() -> acquireEnvironment(archive).getPrefix().join())
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            EnvironmentCache.DiskFullException.class,
+                            full -> assertThat(full.getNeededBytes()).isBetween(3_000_000L, 3_100_000L));
+        } finally {
+            new ProcessBuilder("umount", "--lazy", disk.toString()).start().waitFor();
+        }
     }
 
     @Test

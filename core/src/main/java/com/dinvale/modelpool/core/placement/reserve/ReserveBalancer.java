@@ -150,7 +150,8 @@ final class ReserveBalancer {
     /** Moves the slots of one request at a time between the model's replicas, from the zone with the most to one that then has no more. */
     private void spreadExclusiveSlots(Reserve reserve) {
         int step = reserve.shape().threadCount();
-        while (reserve.critical()) {
+        // No entry counts while every replica waits for its replacement.
+        while (reserve.critical() && !layout.getEntries(reserve).isEmpty()) {
             Map<String, Double> slots = sumByZone(reserve, entry -> entry.slots);
             Comparator<Entry> fewestFirst = Comparator.comparingDouble(
                             (Entry entry) -> slots.getOrDefault(entry.getZone(), 0.0))

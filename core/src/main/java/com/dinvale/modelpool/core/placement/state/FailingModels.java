@@ -34,6 +34,14 @@ final class FailingModels {
         countsByModel.values().removeIf(counts -> nowNanos - counts.lastFallbackNanos > THRESHOLDS.evidenceNanos());
     }
 
+    /** Returns whether nearly all recent requests of the model have ended in a fallback, so that none of its replicas is known to work. */
+    boolean lacksResults(String name, long nowNanos) {
+        Counts counts = countsByModel.get(name);
+        return counts != null
+                && counts.fallbacks.getRate(nowNanos)
+                        > THRESHOLDS.totalFailureShare() * counts.offered.getRate(nowNanos);
+    }
+
     /** A single fallback does not count. */
     List<String> listNames(long nowNanos) {
         return countsByModel.entrySet().stream()

@@ -20,6 +20,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SEC
  * @param loadTimeoutFactor it is overdue after this multiple of the time that other replicas have needed meanwhile
  * @param minFetchBytesPerSecond without other replicas, it is overdue if its fetch is slower than this
  * @param failureShare a model fails while this part of its requests ends in a fallback
+ * @param totalFailureShare above this part, none of its replicas counts as working
  */
 record ImpairmentThresholds(
         long impairedScoreNanos,
@@ -35,7 +36,8 @@ record ImpairmentThresholds(
         long minLoadTimeoutNanos,
         int loadTimeoutFactor,
         long minFetchBytesPerSecond,
-        double failureShare) {
+        double failureShare,
+        double totalFailureShare) {
     static final ImpairmentThresholds THRESHOLDS = new ImpairmentThresholds(
             /* impairedScoreNanos= */ 1750 * MILLISECOND,
             /* healthyScoreNanos= */ 400 * MILLISECOND,
@@ -50,5 +52,6 @@ record ImpairmentThresholds(
             /* minLoadTimeoutNanos= */ 5 * SECOND,
             /* loadTimeoutFactor= */ 3,
             /* minFetchBytesPerSecond= */ 10_000_000,
-            /* failureShare= */ 0.05);
+            /* failureShare= */ 0.05,
+            /* totalFailureShare= */ 0.75);
 }

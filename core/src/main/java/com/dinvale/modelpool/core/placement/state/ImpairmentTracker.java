@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An ejection only makes a worker a suspect, because a bad gateway, a bad model and an overload cause ejections too. All
  * gateways then probe the suspects and a sample of the pool. Only gateways for which at least half of the sample works are
  * trusted. A suspect is impaired if its links to most of those stall, or if gateways keep ejecting its replica and leave
- * most others of that model alone. At most half of the workers are impaired. One returns after a probation, which doubles
+ * most others of that model alone. At most half of the workers are impaired, and none that a reserve without any
+ * replica needs. One returns after a probation, which doubles
  * with each relapse. The gateways repeat the verdicts in their reports, which passes them on to the next leader.
  */
 public final class ImpairmentTracker {
@@ -176,10 +177,20 @@ public final class ImpairmentTracker {
         Set<String> trustedIds = listTrustedGateways();
         long spareCount = live.size() / 2
                 - suspects.stream().filter(WorkerState::isImpaired).count();
+        List<ModelState> unplacedModels = state.getDirtyModels().stream()
+                .filter(model -> model.getPendingCause(Purpose.RESERVE) == PendingCause.NO_CAPACITY
+                        && state.getReplicas(model).isEmpty())
+                .toList();
         for (WorkerState worker : suspects) {
             Examination examination = getExamination(worker);
+            ModelState unplaced = unplacedModels.stream()
+                    .filter(model -> canHoldModel(model, worker))
+                    .findFirst()
+                    .orElse(null);
             if (!worker.isImpaired()) {
-                String cause = spareCount > 0 ? findImpairmentCause(worker, examination, trustedIds) : null;
+                String cause = spareCount > 0 && unplaced == null
+                        ? findImpairmentCause(worker, examination, trustedIds)
+                        : null;
                 if (cause != null) {
                     spareCount--;
                     impairWorker(worker, examination, cause, live);
@@ -191,8 +202,18 @@ public final class ImpairmentTracker {
             } else if (spareCount < 0) {
                 spareCount++;
                 setImpaired(worker, false, "too few other workers are left");
+            } else if (unplaced != null) {
+                spareCount++;
+                setImpaired(worker, false, unplaced.getName() + " has no replica, and fits on no other worker");
             }
         }
+    }
+
+    private boolean canHoldModel(ModelState model, WorkerState worker) {
+        return worker.isAssignable()
+                && !worker.isDraining()
+                && worker.isSelectedBy(model)
+                && state.getOccupancy(worker).canFit(model, Replica::isPinned);
     }
 
     /** Takes the sample at even distances from the workers in the order of their zones, so that one zone cannot dominate it. */
@@ -251,6 +272,7 @@ public final class ImpairmentTracker {
                 .filter(examination -> examination == null || !examination.streaksByModel.containsKey(modelName))
                 .count();
         return 2 * workingCount > replicas.size() - 1
+                && !failingModels.lacksResults(modelName, state.getNanos())
                 && replicas.stream().anyMatch(replica -> replica.getWorker().equals(suspect))
                 && replicas.stream().map(Replica::getVersion).distinct().count() == 1;
     }

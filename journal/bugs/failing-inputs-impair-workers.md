@@ -1,0 +1,11 @@
+# A few requests that failed everywhere got two healthy workers impaired
+
+**Found by** a model-run check of residency on real processes.
+
+**Symptom.** 1.5 requests/s and their retries kept going to the same two of five replicas. Both workers became impaired, because the model "works elsewhere".
+
+**Cause.** A replica without ejections counted as working, although it had had no request.
+
+**Fix.** No replica counts as working while more than three quarters of the model's requests end in fallbacks.
+
+**Test.** `ImpairedWorkerTest.occasionalRequestsThatFailEverywhereImpairNoWorker`.
