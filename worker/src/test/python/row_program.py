@@ -32,8 +32,8 @@ class Handler(BaseHTTPRequestHandler):
         }
         names = [output["name"] for output in request.get("outputs", [{"name": "value"}])]
         tensors = [{"name": name, "datatype": "INT64", "shape": x["shape"], "data": outputs[name]} for name in names]
-        # With the factor 3, the parameters describe the whole request, so its result cannot be split.
-        parameters = {"sum": sum(x["data"])} if factor == 3 else {"factor": factor}
+        # These parameters describe the whole request. Those of the factor 2 are often equal for different rows.
+        parameters = {2: {"any_odd": any(value % 2 for value in x["data"])}, 3: {"sum": sum(x["data"])}}.get(factor, {})
         self.send_json(200, {"id": request["id"], "outputs": tensors, "parameters": parameters})
 
 

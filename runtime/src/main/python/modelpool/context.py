@@ -5,24 +5,33 @@ from __future__ import annotations
 import functools
 import json
 import os
+import queue
 import socket
 import struct
 import threading
+import traceback
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple, Union
 
 import numpy as np
 
 from modelpool import InferenceError
 from modelpool.tensors import Part, Tensors, decode_tensors, encode_tensors
 
-READY, REQUEST, RESULT, INVALID_INPUT, FAILED, OUT_OF_MEMORY, DEPENDENCY_FAILED, CALLS, JOINED, SEQUENCE = range(10)
-HEADER = struct.Struct("<IIQq")
+READY, REQUEST, RESULT, INVALID_INPUT, FAILED, OUT_OF_MEMORY, DEPENDENCY_FAILED, CALLS, SEQUENCE = range(9)
+HEADER = struct.Struct("<IIQqQ")
 BUFFER_BYTES = 128 << 10
 
+EncodedCall = tuple[dict[str, Any], list[Part]]
+CallOutcome = Union[Tensors, Exception]  # noqa: UP007 (Python 3.9)
 
-class JoinedRequestsError(BaseException):
-    """Joined requests cannot share a call to another model, so each runs again alone."""
+
+class Frame(NamedTuple):
+    kind: int
+    text: bytes
+    payload: memoryview
+    deadline_nanos: int
+    request_number: int
 
 
 def convert_json_value(value: Any) -> Any:
@@ -55,23 +64,23 @@ class Channel:
         self.lock = threading.Lock()
         self.context: Context | None = None
 
-    def send_frame(self, kind: int, text: bytes = b"", parts: Sequence[Part] = ()) -> None:
+    def send_frame(self, request_number: int, kind: int, text: bytes = b"", parts: Sequence[Part] = ()) -> None:
         payload_bytes = sum(map(len, parts))
-        header = HEADER.pack(kind, len(text), payload_bytes, 0)
+        header = HEADER.pack(kind, len(text), payload_bytes, 0, request_number)
         if payload_bytes <= BUFFER_BYTES:
             self.connection.sendall(b"".join((header, text, *parts)))
         else:
             for part in (header + text, *parts):
                 self.connection.sendall(part)
 
-    def receive_frame(self) -> tuple[int, bytes, memoryview, int]:
-        """Returns the kind, the text, the payload and the deadline. The payload is valid until the next call."""
+    def receive_frame(self) -> Frame:
+        """The payload is valid until the next call. After an exception, the channel must not be used again."""
         if self.start == self.end:
             self.start = 0
             self.end = self.connection.recv_into(self.buffer)
-        kind, text_bytes, payload_bytes, deadline_nanos = HEADER.unpack(self.read_bytes(HEADER.size))
+        kind, text_bytes, payload_bytes, deadline_nanos, request_number = HEADER.unpack(self.read_bytes(HEADER.size))
         body = self.read_bytes(text_bytes + payload_bytes)
-        return kind, body[:text_bytes].tobytes(), body[text_bytes:], deadline_nanos
+        return Frame(kind, body[:text_bytes].tobytes(), body[text_bytes:], deadline_nanos, request_number)
 
     def read_bytes(self, byte_count: int) -> memoryview:
         start = self.start
@@ -89,14 +98,30 @@ class Channel:
             offset += received_bytes
         return target
 
+    def receive_call_outcome(self, request_number: int, model: str) -> CallOutcome:
+        frame = self.receive_frame()
+        if frame.request_number != request_number or frame.kind not in (RESULT, FAILED):
+            raise RuntimeError(
+                f"request {request_number} has received a frame of kind {frame.kind} for request {frame.request_number}"
+            )
+        if frame.kind == FAILED:
+            return InferenceError(model, frame.text.decode())
+        try:
+            return decode_tensors(frame.payload)
+        except ValueError as error:
+            return RuntimeError(f"the result of a call cannot be read: {error}")
+        except MemoryError as error:
+            return error
+
 
 class Context:
     """The second argument of `predict`."""
 
-    def __init__(self, channel: Channel, text: bytes, deadline_nanos: int) -> None:
+    def __init__(self, channel: Channel, request: Frame) -> None:
         self._channel = channel
-        self._text = text
-        self.deadline = deadline_nanos / 1e9
+        self._text = request.text
+        self._request_number = request.request_number
+        self.deadline = request.deadline_nanos / 1e9
         self.response_parameters: dict[str, Any] = {}
 
     @functools.cached_property
@@ -131,38 +156,38 @@ class Context:
         encoded_calls = [encode_call(*call) for call in calls]
         if not encoded_calls:
             return []
-        channel = self._channel
-        replies: list[tuple[int, bytes, Tensors | Exception]] = []
-        if os.getpid() != channel.pid:
+        if os.getpid() != self._channel.pid:
             raise RuntimeError("a process that the model has forked cannot call other models")
+        text = encode_json([header for header, _ in encoded_calls])
+        replies: queue.SimpleQueue[list[CallOutcome] | None] = queue.SimpleQueue()
+        # A signal handler or a timeout library can raise an exception anywhere in this thread, also within a frame.
+        threading.Thread(target=lambda: replies.put(self._exchange_calls(text, encoded_calls)), daemon=True).start()
+        outcomes = replies.get()
+        if outcomes is None:
+            raise RuntimeError("the request of this context has ended")
+        for outcome in outcomes:
+            if isinstance(outcome, Exception) and not (return_exceptions and isinstance(outcome, InferenceError)):
+                raise outcome
+        return outcomes
+
+    def _exchange_calls(self, text: bytes, calls: list[EncodedCall]) -> list[CallOutcome] | None:
+        """Returns None if the request has ended. Exits after an error, which may leave frames unread."""
+        channel, number = self._channel, self._request_number
         with channel.lock:
             if channel.context is not self:
-                raise RuntimeError("the request of this context has ended")
+                return None
             channel.has_called = True
-            parts = [part for _, call_parts in encoded_calls for part in call_parts]
-            channel.send_frame(CALLS, encode_json([header for header, _ in encoded_calls]), parts)
-            for _ in encoded_calls:
-                kind, text, payload, _ = channel.receive_frame()
-                try:
-                    replies.append((kind, text, decode_tensors(payload) if kind == RESULT else Tensors()))
-                except ValueError as error:
-                    # The remaining frames must be read first.
-                    replies.append((kind, text, RuntimeError(f"the result of a call cannot be read: {error}")))
-        results: list[Any] = []
-        for (header, _), (kind, text, outputs) in zip(encoded_calls, replies):
-            if kind == JOINED:
-                raise JoinedRequestsError
-            if isinstance(outputs, Exception):
-                raise outputs
-            results.append(outputs if kind == RESULT else InferenceError(header["model"], text.decode()))
-            if kind != RESULT and not return_exceptions:
-                raise results[-1]
-        return results
+            try:
+                channel.send_frame(number, CALLS, text, [part for _, parts in calls for part in parts])
+                return [channel.receive_call_outcome(number, header["model"]) for header, _ in calls]
+            except BaseException:
+                traceback.print_exc()
+                os._exit(1)
 
 
 def encode_call(
     model: str, inputs: Mapping[str, Any], version: str = "", parameters: Mapping[str, Any] | None = None
-) -> tuple[dict[str, Any], list[Part]]:
+) -> EncodedCall:
     parts = encode_tensors(inputs)
     header = {"model": str(model), "version": str(version), "parameters": dict(parameters or {})}
     return {**header, "byte_count": sum(map(len, parts))}, parts

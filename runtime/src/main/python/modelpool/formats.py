@@ -54,7 +54,8 @@ def load_class(source_file: Path) -> LoadedModel:
     if hasattr(model, "load"):
         model.load(str(source_file.parent))
     inputs, outputs = (describe_declaration(model, attribute) for attribute in ("inputs", "outputs"))
-    return LoadedModel(model.predict, create_metadata("python", inputs, outputs, checked=True))
+    metadata = create_metadata("python", inputs, outputs, checked=True)
+    return LoadedModel(model.predict, {**metadata, "declares_outputs": True})
 
 
 def describe_declaration(model: Any, attribute: str) -> Metadata:

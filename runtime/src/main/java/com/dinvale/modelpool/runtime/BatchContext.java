@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dinvale.modelpool.api.OperationFailedException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Whom the running request of one thread serves, and its calls to other models. Confined to that thread. */
@@ -19,7 +18,14 @@ final class BatchContext {
 
     /** {@code inputs} is in native memory, and has the tensors of a tensor batch. */
     @SuppressWarnings("ArrayRecordComponent") // It is neither compared nor hashed.
-    record Call(String model, String version, ByteBuffer inputs, byte[] parameterRecords) {}
+    record Call(String model, String version, ByteBuffer inputs, byte[] parameterRecords) {
+        Call {
+            if (model.length() + version.length() > MAX_NAME_LENGTH) {
+                throw new OperationFailedException(
+                        "the model and version of a call have more than " + MAX_NAME_LENGTH + " characters");
+            }
+        }
+    }
 
     /** Receives the result of each call in parts. */
     interface ResultSink {
@@ -35,6 +41,7 @@ final class BatchContext {
     private @Nullable String tenant;
     private int requestCount;
     private int runningIndex;
+    private boolean awaitsResults;
 
     BatchContext(RequestControl control) {
         this.control = control;
@@ -82,34 +89,44 @@ final class BatchContext {
         return stopNanos;
     }
 
-    /**
-     * Gives up the batch's other requests and its slots, and returns when it has slots again. {@link #relayResults} must follow.
-     *
-     * @param maxBatchCount how many batches the model can hold at once, waiting ones included
-     */
-    void waitForCalls(List<Call> calls, int maxBatchCount) throws IOException {
-        if (calls.stream().anyMatch(call -> call.model.length() + call.version.length() > MAX_NAME_LENGTH)) {
-            throw new OperationFailedException(
-                    "the model and version of a call have more than " + MAX_NAME_LENGTH + " characters");
-        }
+    /** Gives up the batch's other requests. {@link #waitForCalls} must follow the last call. */
+    void sendCall(Call call) {
         if (requestCount > 1) {
             control.splitRunningBatch();
         }
-        for (Call call : calls) {
-            byte[] names = (call.model + '\0' + call.version).getBytes(UTF_8);
-            byte[] header = ByteBuffer.allocate(Integer.BYTES + names.length)
-                    .putInt(names.length)
-                    .put(names)
-                    .array();
+        byte[] names = (call.model + '\0' + call.version).getBytes(UTF_8);
+        byte[] header = ByteBuffer.allocate(Integer.BYTES + names.length)
+                .putInt(names.length)
+                .put(names)
+                .array();
+        try {
             getChannel().sendFrame(ModelProtocol.CHILD_CALL, header, call.inputs, call.parameterRecords);
+        } catch (IOException expected) {
+            // The worker has closed the connection, which waitForCalls reports.
         }
+    }
+
+    /**
+     * Gives up the batch's slots, and returns when it has slots again. {@link #relayResults} must follow.
+     *
+     * @param maxBatchCount how many batches the model can hold at once, waiting ones included
+     */
+    void waitForCalls(int maxBatchCount) throws IOException {
         control.setWaiting(true);
         getChannel()
                 .sendFrame(
                         ModelProtocol.CHILD_WAIT,
                         ByteBuffer.allocate(Integer.BYTES).putInt(maxBatchCount).array());
+        awaitsResults = true;
         getChannel().getSocket().waitForInput(-1);
         control.setWaiting(false);
+    }
+
+    /** Ends the process if an error has left results of calls unread, which a later request would take for its own. */
+    void exitIfResultsRemain() {
+        if (awaitsResults) {
+            ReplicaExit.exitProcess(1, "a request has ended before it has read the results of its calls");
+        }
     }
 
     private ModelChannel getChannel() {
@@ -124,10 +141,14 @@ final class BatchContext {
         UnixSocket socket = getChannel().getSocket();
         try (NativeBlock buffer = new NativeBlock(RELAY_BYTES)) {
             for (int index = 0; index < callCount; index++) {
-                int headerBytes = ModelProtocol.PREFIX_BYTES + Integer.BYTES;
+                int headerBytes = ModelProtocol.PREFIX_BYTES + ModelProtocol.CHILD_RESULT_HEADER_BYTES;
                 socket.receiveAtLeast(buffer.address, headerBytes, headerBytes);
-                int failureBytes = buffer.bytes.getInt(ModelProtocol.PREFIX_BYTES);
-                int remainingBytes = buffer.bytes.getInt(0) - Integer.BYTES - failureBytes;
+                long batchNumber = buffer.bytes.getLong(ModelProtocol.PREFIX_BYTES);
+                if (buffer.bytes.get(Integer.BYTES) != ModelProtocol.CHILD_RESULT || batchNumber != getChannel().getBatchNumber()) {
+                    throw new IllegalStateException("a frame is not the result of a call of batch " + getChannel().getBatchNumber());
+                }
+                int failureBytes = buffer.bytes.getInt(headerBytes - Integer.BYTES);
+                int remainingBytes = buffer.bytes.getInt(0) - ModelProtocol.CHILD_RESULT_HEADER_BYTES - failureBytes;
                 socket.receiveAtLeast(buffer.address, failureBytes, failureBytes);
                 sink.beginResult(
                         UTF_8.decode(buffer.bytes.slice(0, failureBytes)).toString(), remainingBytes);
@@ -137,6 +158,11 @@ final class BatchContext {
                     remainingBytes -= byteCount;
                 }
             }
+        } catch (IOException e) {
+            // Nothing more arrives, because the worker has closed the connection.
+            awaitsResults = false;
+            throw e;
         }
+        awaitsResults = false;
     }
 }

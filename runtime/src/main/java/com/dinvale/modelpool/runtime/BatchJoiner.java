@@ -9,7 +9,7 @@ import com.dinvale.modelpool.api.tensor.TensorRows;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An output of a fixed size can match the number of rows by chance. So the first request of each layout runs alone, and
  * a joined result is split only if each part has the layout of that request's result. If it has not, or if the joined run
  * fails, every request runs alone. A layout is all of a request or result except the contents of its tensors.
+ *
+ * <p>The parameters of a response and the calls to other models belong to no row, so a run that has either is not split.
  */
 final class BatchJoiner {
     /** Bounds the known layouts, because the heap is small. One that is forgotten costs another run alone. */
@@ -31,6 +33,11 @@ final class BatchJoiner {
 
     /** In place of the layout of a result that does not have one row for each row of its request. */
     private static final String UNJOINABLE = "";
+
+    /** Ends a joined run that does something that cannot be divided among its rows. */
+    static final class UnjoinableException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
 
     private final Model model;
     private final SequencedMap<String, String> resultLayouts = new LinkedHashMap<>(16, 0.75f, true);
@@ -58,10 +65,10 @@ final class BatchJoiner {
     private void runReference(BatchMember member, String requestLayout, RequestControl control) {
         long rowCount = TensorRows.countRows(member.getRequest().tensors());
         member.runAlone(model, control, (outputs, parameters) -> {
-            boolean joinable = rowCount > 0 && TensorRows.countRows(outputs) == rowCount;
+            boolean joinable = rowCount > 0 && TensorRows.countRows(outputs) == rowCount && parameters.length == 0;
             recordResultLayout(
                     requestLayout,
-                    joinable ? encodeLayout(outputs, List.of(), ByteBuffer.wrap(parameters)) : UNJOINABLE);
+                    joinable ? encodeResultLayout(outputs) : UNJOINABLE);
             member.writeOutputs(outputs, parameters);
         });
     }
@@ -73,10 +80,9 @@ final class BatchJoiner {
             return false;
         }
         TensorBatch first = members.getFirst().getRequest();
-        List<List<Tensor>> inputs = new ArrayList<>(members.size());
-        for (BatchMember member : members) {
-            inputs.add(member.getRequest().tensors());
-            if (!TensorRows.haveEqualShapes(first.tensors(), inputs.getLast())) {
+        List<List<Tensor>> inputs = new DecodedInputs(members);
+        for (List<Tensor> tensors : inputs) {
+            if (!TensorRows.haveEqualShapes(first.tensors(), tensors)) {
                 return false;
             }
         }
@@ -86,6 +92,9 @@ final class BatchJoiner {
                     inputs, byteCount -> arena.allocate(byteCount).asByteBuffer());
             control.getContext().setRunningIndex(BatchContext.JOINED_INDEX);
             model.runInference(new TensorBatch(joined, first.outputNames(), parameters), control, splitter);
+        } catch (UnjoinableException e) {
+            recordResultLayout(requestLayout, UNJOINABLE);
+            return false;
         } catch (RuntimeException | OutOfMemoryError e) {
             // The cause may be one request, or the size of them all.
             return false;
@@ -94,6 +103,10 @@ final class BatchJoiner {
             recordResultLayout(requestLayout, UNJOINABLE);
         }
         return splitter.matches;
+    }
+
+    private static String encodeResultLayout(List<Tensor> outputs) {
+        return encodeLayout(outputs, List.of(), ByteBuffer.wrap(ParameterRecords.NONE));
     }
 
     private static String encodeLayout(List<Tensor> tensors, List<String> outputNames, ByteBuffer parameters) {
@@ -130,6 +143,25 @@ final class BatchJoiner {
         layoutBytes -= resultLayout == null ? 0 : ENTRY_BYTES + requestLayout.length() + resultLayout.length();
     }
 
+    /** Decodes a member's inputs at each access. */
+    private static final class DecodedInputs extends AbstractList<List<Tensor>> {
+        private final List<BatchMember> members;
+
+        DecodedInputs(List<BatchMember> members) {
+            this.members = members;
+        }
+
+        @Override
+        public List<Tensor> get(int index) {
+            return members.get(index).getRequest().tensors();
+        }
+
+        @Override
+        public int size() {
+            return members.size();
+        }
+    }
+
     /** Passes each member its rows, if the joined result has the expected layout. */
     private static final class Splitter implements Model.OutputSink {
         private final List<BatchMember> members;
@@ -145,14 +177,15 @@ final class BatchJoiner {
 
         @Override
         public void writeOutputs(List<Tensor> outputs, byte[] parameters) {
-            if (TensorRows.countRows(outputs) != rowsPerMember * members.size()) {
+            if (parameters.length > 0 || TensorRows.countRows(outputs) != rowsPerMember * members.size()) {
                 return;
             }
-            List<List<Tensor>> parts = TensorRows.splitRows(outputs, members.size());
-            matches = resultLayout.equals(encodeLayout(parts.getFirst(), List.of(), ByteBuffer.wrap(parameters)));
-            for (int index = 0; matches && index < members.size(); index++) {
-                members.get(index).writeOutputs(parts.get(index), parameters);
-            }
+            TensorRows.splitRows(outputs, members.size(), (part, index) -> {
+                matches = index == 0 ? resultLayout.equals(encodeResultLayout(part)) : matches;
+                if (matches) {
+                    members.get(index).writeOutputs(part, parameters);
+                }
+            });
         }
     }
 }

@@ -2,6 +2,9 @@ package com.dinvale.modelpool.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.ErrorMessages;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import java.nio.ByteBuffer;
@@ -21,7 +24,11 @@ final class BatchMember implements Model.OutputSink {
     private final Model.OutputSink sink;
     private final BooleanSupplier startPermit;
     private final long stopNanos;
+    private @Nullable ByteBuffer requestParameters;
+
+    /** Null if each use decodes it again. */
     private @Nullable TensorBatch request;
+
     private @Nullable Throwable error;
     private Classifier classifier = Classifier.WITHOUT_LABELS;
 
@@ -40,22 +47,28 @@ final class BatchMember implements Model.OutputSink {
         this.sink = sink;
     }
 
-    /** Precedes each run. Returns false, and sets the error, if the inputs do not match {@code signature}. */
-    boolean decodeRequest(Signature signature, boolean acceptsAny, Classifier modelClassifier) {
+    /**
+     * Precedes each run. Returns false, and sets the error, if the inputs do not match {@code signature}.
+     *
+     * @param joins whether this is one of a batch that may be joined, whose tensors together may not fit the heap
+     */
+    boolean decodeRequest(Signature signature, boolean acceptsAny, Classifier modelClassifier, boolean joins) {
         classifier = modelClassifier;
-        if (request != null && checksums == null) {
+        if (requestParameters != null && checksums == null) {
             checksums = new ArrayList<>();
         }
         try {
-            request = signature.decodeRequest(input, acceptsAny);
+            TensorBatch decoded = signature.decodeRequest(input, acceptsAny);
+            requestParameters = decoded.parameterRecords();
+            request = joins ? null : decoded;
         } catch (RuntimeException | OutOfMemoryError e) {
-            error = e;
+            setError(e);
         }
         return error == null;
     }
 
     TensorBatch getRequest() {
-        return Objects.requireNonNull(request);
+        return request == null ? TensorBatch.decodeBatch(input) : request;
     }
 
     /** Runs this request by itself. Whatever the model throws becomes its error. */
@@ -70,7 +83,7 @@ final class BatchMember implements Model.OutputSink {
                 model.runInference(getRequest(), control, observer);
             }
         } catch (RuntimeException | LinkageError | OutOfMemoryError e) {
-            error = e;
+            setError(e);
         }
     }
 
@@ -96,7 +109,7 @@ final class BatchMember implements Model.OutputSink {
             if (checksums != null) {
                 checksums.add(computeChecksum(outputs));
             }
-            ByteBuffer requested = getRequest().parameterRecords();
+            ByteBuffer requested = Objects.requireNonNull(requestParameters);
             sink.writeOutputs(
                     requested.hasRemaining() ? classifier.classifyOutputs(outputs, requested) : outputs,
                     parameterRecords);
@@ -106,9 +119,16 @@ final class BatchMember implements Model.OutputSink {
         }
     }
 
-    /** {@code next} is unchecked. */
+    /** {@code next} is unchecked. A message may quote the inputs, so it is shortened before the heap has one for each member. */
     void setError(Throwable next) {
-        error = next;
+        String message = String.valueOf(next.getMessage());
+        String shortened = ErrorMessages.abbreviateMessage(message, ModelChannel.MAX_TEXT_LENGTH);
+        error = switch (next) {
+            case OutputsTooLargeException _, DependencyFailedException _ -> next;
+            case InvalidInputException _ when shortened.length() < message.length() -> new InvalidInputException(shortened);
+            case OperationFailedException _ when shortened.length() < message.length() -> new OperationFailedException(shortened);
+            default -> next;
+        };
     }
 
     @Nullable

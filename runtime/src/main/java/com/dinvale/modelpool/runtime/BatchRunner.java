@@ -57,13 +57,13 @@ final class BatchRunner {
     private void runOnce(List<BatchMember> members, boolean joins, RequestControl control) {
         List<BatchMember> valid = new ArrayList<>(members.size());
         for (int index = 0; index < members.size(); index++) {
-            if (members.get(index).decodeRequest(model.getSignature(), model.checksOwnInputs(), classifier)) {
+            if (members.get(index).decodeRequest(model.getSignature(), model.checksOwnInputs(), classifier, joins && members.size() > 1)) {
                 valid.add(members.get(index));
             }
         }
         try {
             model.beginBatch(control);
-            if (joins && valid.size() > 1) {
+            if (joins && valid.size() > 1 && model.allowsJoining()) {
                 joiner.runBatch(valid, control);
             } else if (!valid.isEmpty()) {
                 model.runBatch(valid, control);

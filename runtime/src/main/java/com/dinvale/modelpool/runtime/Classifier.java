@@ -125,10 +125,9 @@ final class Classifier {
             }
             for (int index : selectBest(type, data, first, columnCount, classCount)) {
                 String label = labels == null ? "" : labels.findLabel(index - first);
-                double score = readScore(type, data, index);
-                String scoreText = isFloatingPoint(type)
-                        ? String.format(Locale.ROOT, "%f", score)
-                        : String.format(Locale.ROOT, "%.0f", score);
+                String scoreText = NumericElements.isFloatingPoint(type)
+                        ? String.format(Locale.ROOT, "%f", NumericElements.readDouble(type, data, index))
+                        : NumericElements.formatInteger(type, NumericElements.readLong(type, data, index));
                 byte[] text =
                         (scoreText + ":" + (index - first) + (label.isEmpty() ? "" : ":" + label)).getBytes(UTF_8);
                 texts.writeBytes(ByteBuffer.allocate(Integer.BYTES)
@@ -156,10 +155,10 @@ final class Classifier {
     /** Returns the indexes of the highest scores, the highest first. Of equal ones the lower index wins, and NaN loses. */
     private static List<Integer> selectBest(
             DataType type, ByteBuffer data, int first, int columnCount, int classCount) {
-        Comparator<Integer> order = Comparator.<Integer>comparingDouble(index -> readRank(type, data, index))
+        Comparator<Integer> order = Comparator.<Integer>comparingLong(index -> readRank(type, data, index))
                 .thenComparing(Comparator.reverseOrder());
         PriorityQueue<Integer> best = new PriorityQueue<>(order);
-        double lowestRank = 0;
+        long lowestRank = 0;
         for (int index = first; index < first + columnCount; index++) {
             if (best.size() < classCount || readRank(type, data, index) > lowestRank) {
                 best.add(index);
@@ -172,30 +171,16 @@ final class Classifier {
         return best.stream().sorted(order.reversed()).toList();
     }
 
-    private static double readRank(DataType type, ByteBuffer data, int index) {
-        double score = readScore(type, data, index);
-        return Double.isNaN(score) ? Double.NEGATIVE_INFINITY : score + 0.0;
-    }
-
-    private static boolean isFloatingPoint(DataType type) {
-        return type == DataType.FP16 || type == DataType.BF16 || type == DataType.FP32 || type == DataType.FP64;
-    }
-
-    private static double readScore(DataType type, ByteBuffer data, int index) {
-        int offset = index * type.getElementBytes();
-        return switch (type) {
-            case BOOL, UINT8, BYTES -> Byte.toUnsignedInt(data.get(offset));
-            case UINT16 -> data.getChar(offset);
-            case UINT32 -> (double) Integer.toUnsignedLong(data.getInt(offset));
-            case UINT64 -> (double) data.getLong(offset) + (data.getLong(offset) < 0 ? 0x1p64 : 0);
-            case INT8 -> data.get(offset);
-            case INT16 -> data.getShort(offset);
-            case INT32 -> data.getInt(offset);
-            case INT64 -> (double) data.getLong(offset);
-            case FP16 -> Float.float16ToFloat(data.getShort(offset));
-            case BF16 -> Float.intBitsToFloat(data.getChar(offset) << Short.SIZE);
-            case FP32 -> data.getFloat(offset);
-            case FP64 -> data.getDouble(offset);
-        };
+    /** Returns a number whose order is that of the scores. */
+    private static long readRank(DataType type, ByteBuffer data, int index) {
+        if (!NumericElements.isFloatingPoint(type)) {
+            return NumericElements.readLong(type, data, index) + (type == DataType.UINT64 ? Long.MIN_VALUE : 0);
+        }
+        double score = NumericElements.readDouble(type, data, index);
+        if (Double.isNaN(score)) {
+            return Long.MIN_VALUE;
+        }
+        long magnitude = Double.doubleToLongBits(Math.abs(score));
+        return score < 0 ? -magnitude : magnitude;
     }
 }

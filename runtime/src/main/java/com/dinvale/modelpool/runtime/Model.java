@@ -13,6 +13,11 @@ interface Model {
         return false;
     }
 
+    /** Returns whether {@code batching} may join its requests. */
+    default boolean allowsJoining() {
+        return true;
+    }
+
     /** Returns how many batches it can hold at once. */
     default int getMaxBatchCount() {
         return Integer.MAX_VALUE;

@@ -23,7 +23,7 @@ final class ModelChannel implements AutoCloseable {
     /** Only the pages that frames have used are resident. */
     private static final int BUFFER_BYTES = 128 << 10;
 
-    private static final int MAX_TEXT_LENGTH = 1000;
+    static final int MAX_TEXT_LENGTH = 1000;
 
     private final UnixSocket socket;
     private final NativeBlock input = new NativeBlock(BUFFER_BYTES);
@@ -45,6 +45,9 @@ final class ModelChannel implements AutoCloseable {
 
     /** The size of the received frame in {@link #largeFrames}. */
     private int largeInputBytes;
+
+    /** Counts the {@link ModelProtocol#REQUEST} frames that have arrived. */
+    private long batchNumber;
 
     /** A frame, whose body is valid until the next read. */
     record Frame(byte kind, ByteBuffer body) {}
@@ -74,12 +77,17 @@ final class ModelChannel implements AutoCloseable {
         int bodyBytes = input.bytes.getInt(inputStart);
         byte kind = input.bytes.get(inputStart + Integer.BYTES);
         inputStart += ModelProtocol.PREFIX_BYTES;
+        batchNumber += kind == ModelProtocol.REQUEST ? 1 : 0;
         if (bodyBytes > BUFFER_BYTES) {
             return new Frame(kind, readLargeBody(bodyBytes));
         }
         fillInput(bodyBytes);
         inputStart += bodyBytes;
         return new Frame(kind, input.bytes.slice(inputStart - bodyBytes, bodyBytes));
+    }
+
+    long getBatchNumber() {
+        return batchNumber;
     }
 
     private ByteBuffer readLargeBody(int bodyBytes) throws IOException {
@@ -145,7 +153,8 @@ final class ModelChannel implements AutoCloseable {
                 .order(ByteOrder.BIG_ENDIAN)
                 .putInt(reply.offset, bodyBytes)
                 .put(reply.offset + Integer.BYTES, kind)
-                .position(reply.offset + ModelProtocol.REPLY_PREFIX_BYTES);
+                .position(reply.offset + ModelProtocol.REPLY_PREFIX_BYTES - Long.BYTES)
+                .putLong(batchNumber);
     }
 
     /** Replaces the frame that {@link #sendReply} sends. */
@@ -186,7 +195,7 @@ final class ModelChannel implements AutoCloseable {
         int startBytes = ModelProtocol.REPLY_PREFIX_BYTES + start.length;
         try (NativeBlock frame = new NativeBlock(startBytes + end.length)) {
             frame.bytes.putInt(start.length + middle.remaining() + end.length).put(kind);
-            frame.bytes.putLong(0).putLong(0).put(start).put(end);
+            frame.bytes.putLong(0).putLong(0).putLong(batchNumber).put(start).put(end);
             socket.sendBytes(frame.address, startBytes);
             if (middle.hasRemaining()) {
                 socket.sendBytes(MemorySegment.ofBuffer(middle).address(), middle.remaining());

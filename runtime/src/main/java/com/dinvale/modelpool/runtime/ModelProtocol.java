@@ -7,7 +7,9 @@ import com.dinvale.modelpool.api.ProcessSharing;
  * request thread to the worker's Unix socket, so that a request goes straight to the thread that runs it.
  *
  * <p>A frame is a 4-byte big-endian body length, a kind byte and the body. In a frame from the process, the body follows
- * the 8-byte CPU time and the 8-byte blocked time of the batch that it answers, or zeros.
+ * the 8-byte CPU time and the 8-byte blocked time of the batch that it answers, or zeros, and the 8-byte number of the
+ * last {@link #REQUEST} that it has read from the connection, counted from 1. The worker closes the connection if that is
+ * not the last one that it has sent.
  * Numbers are big-endian, and text is UTF-8.
  */
 public final class ModelProtocol {
@@ -15,7 +17,8 @@ public final class ModelProtocol {
     public static final String SOCKET_NAME = "models.sock";
 
     public static final int PREFIX_BYTES = 5;
-    public static final int REPLY_PREFIX_BYTES = PREFIX_BYTES + 2 * Long.BYTES;
+    public static final int REPLY_PREFIX_BYTES = PREFIX_BYTES + 3 * Long.BYTES;
+    public static final int CHILD_RESULT_HEADER_BYTES = Long.BYTES + Integer.BYTES;
     public static final int MAX_BODY_BYTES = 76 << 20;
 
     /** What a runtime may add to the model's memory: heap, compiled code and thread stacks, or an interpreter. */
@@ -139,7 +142,7 @@ public final class ModelProtocol {
     /** From the process, after its calls: the batch needs no slot until they end. The body is the 4-byte number of batches that it can hold. */
     public static final byte CHILD_WAIT = 41;
 
-    /** To the process, for each call, once the batch has slots again: the 4-byte size of a failure's message, that, and any result. */
+    /** To the process, for each call, once the batch has slots again: the 8-byte number of the batch, the 4-byte size of a failure's message, that, and any result. */
     public static final byte CHILD_RESULT = 42;
 
     /** From the process: which call of a request had no result. */

@@ -38,6 +38,7 @@ final class ProgramModel implements Model {
     private final String modelPath;
     private final String inferenceCall;
     private final Signature signature;
+    private final DeclaredOutputs declaredOutputs;
     private final boolean binary;
     private final Deque<HttpConnection> idleConnections = new ConcurrentLinkedDeque<>();
     private final AtomicLong requestCount = new AtomicLong();
@@ -63,6 +64,7 @@ final class ProgramModel implements Model {
         binary = server.has("extensions")
                 && server.getAsJsonArray("extensions").contains(new JsonPrimitive("binary_tensor_data"));
         signature = InferenceMessages.parseSignature(getObject(modelPath));
+        declaredOutputs = new DeclaredOutputs(signature.outputs());
         program.recordMetadata();
         readinessMonitor = new ReadinessMonitor(
                 program::isRunnable,
@@ -249,7 +251,7 @@ final class ProgramModel implements Model {
         return response;
     }
 
-    private static void writeResult(HttpConnection.Response response, OutputSink sink, Arena arena) {
+    private void writeResult(HttpConnection.Response response, OutputSink sink, Arena arena) {
         ByteBuffer body = response.body();
         if (response.status() == 400 || response.status() == 422) {
             throw new InvalidInputException("the model rejects the inputs: " + readError(body));
@@ -269,7 +271,7 @@ final class ProgramModel implements Model {
             throw new OperationFailedException(
                     "the program's response is malformed: " + BoundedJsonReader.describeError(e), e);
         }
-        sink.writeOutputs(result.outputs(), parameterRecords);
+        declaredOutputs.writeOutputs(result.outputs(), parameterRecords, sink);
     }
 
     /** Returns the protocol's {@code error}, or else the start of the body. */

@@ -22,10 +22,15 @@ import java.util.concurrent.TimeUnit;
  * The connection to one process of the Python adapter, which runs one request at a time. One thread uses it at a time.
  *
  * <p>A frame is little-endian: the 4-byte kind, the 4-byte size of its text, the 8-byte size of its payload, the 8-byte
- * deadline of a request on the monotonic clock, the UTF-8 text, and the payload, which has tensors as in a {@link TensorBatch}.
+ * deadline of a request on the monotonic clock, the 8-byte number of its request, the UTF-8 text, and the payload, which has
+ * tensors as in a {@link TensorBatch}. Requests are numbered from 1. Each end rejects a frame for another request than the
+ * running one, and the process is then ended.
  */
 final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable {
-    /** From the adapter, first: JSON with the model's metadata, {@code pid}, {@code pipe}, {@code forked} and {@code checked}. */
+    /**
+     * From the adapter, first: JSON with the model's metadata, {@code pid}, {@code pipe}, {@code forked} and {@code checked}.
+     * It may have {@code joinable}, and has {@code declares_outputs} if the outputs must match the metadata.
+     */
     static final int READY = 0;
 
     /** To the adapter: JSON with {@code tenant}, {@code outputs} and {@code parameters}, and the inputs. */
@@ -43,17 +48,15 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
 
     /**
      * From the adapter: a JSON array with the {@code model}, {@code version}, {@code parameters} and {@code byte_count} of
-     * each call, and their inputs. Each gets a {@link #RESULT}, a {@link #FAILED} or a {@link #JOINED}.
+     * each call, and their inputs. Each gets a {@link #RESULT} or a {@link #FAILED}.
      */
     static final int CALLS = 7;
 
-    /** To the adapter: the request consists of several, and so cannot make a call. */
-    static final int JOINED = 8;
-
     /** To the adapter: the payload has the frames of a {@link PythonSequence}. */
-    private static final int SEQUENCE = 9;
+    private static final int SEQUENCE = 8;
 
-    private static final int HEADER_BYTES = 24;
+    private static final int HEADER_BYTES = 32;
+    private static final int REQUEST_NUMBER_OFFSET = HEADER_BYTES - Long.BYTES;
     private static final int BUFFER_BYTES = 128 << 10;
     static final int MAX_SEQUENCE_BYTES = BUFFER_BYTES - HEADER_BYTES;
     private static final MemorySegment READ = Libc.findFunction("read");
@@ -64,8 +67,12 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
     /** A new interpreter also repeats what libraries do at their first use, which the time of its start does not show. */
     private static final long MIN_REPLACEMENT_NANOS = 20_000_000;
 
-    /** Its payload is valid until the next call of the interpreter. */
-    record Frame(int kind, String text, ByteBuffer payload) {}
+    /** Its buffers are valid until the next call of the interpreter. */
+    record Frame(int kind, ByteBuffer encodedText, ByteBuffer payload) {
+        String decodeText() {
+            return encodedText.hasRemaining() ? UTF_8.decode(encodedText.duplicate()).toString() : "";
+        }
+    }
 
     @SuppressWarnings("ArrayRecordComponent") // It is neither compared nor hashed.
     record Request(byte[] text, List<Tensor> inputs, long deadlineNanos, int payloadBytes) {
@@ -77,8 +84,8 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
             return HEADER_BYTES + text.length + payloadBytes;
         }
 
-        private void writeFrame(ByteBuffer target) {
-            TensorBatch.encodeTensors(inputs, writeHeader(target, REQUEST, text, payloadBytes, deadlineNanos));
+        private void writeFrame(ByteBuffer target, long number) {
+            TensorBatch.encodeTensors(inputs, writeHeader(target, REQUEST, text, payloadBytes, deadlineNanos, number));
         }
     }
 
@@ -88,6 +95,12 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
     private int pid;
     private int pipeDescriptor = -1;
     private long replacementNanos;
+
+    /** The number in the frame of the last request that was sent. */
+    private long sentNumber;
+
+    /** The number that the adapter's next frame must have. */
+    private long expectedNumber;
 
     /** Identifies the running request; 0 for none. This and the next are guarded by the lock of this object. */
     private long runningNumber;
@@ -107,9 +120,9 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         long startNanos = System.nanoTime();
         Frame frame = readFrame();
         if (frame.kind != READY) {
-            throw new OperationFailedException(frame.text);
+            throw new OperationFailedException(frame.decodeText());
         }
-        JsonObject metadata = JsonParser.parseString(frame.text).getAsJsonObject();
+        JsonObject metadata = JsonParser.parseString(frame.decodeText()).getAsJsonObject();
         pid = metadata.get("pid").getAsInt();
         pipeDescriptor = Linux.openReadOnly(
                 Path.of("/proc/" + pid + "/fd/" + metadata.get("pipe").getAsInt()), Linux.O_NONBLOCK);
@@ -172,7 +185,8 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
     void sendRequest(Request request) throws IOException {
         int frameBytes = request.getFrameBytes();
         NativeBlock frame = frameBytes <= BUFFER_BYTES ? buffer : allocateLargeFrame(frameBytes);
-        request.writeFrame(frame.bytes.clear());
+        expectedNumber = ++sentNumber;
+        request.writeFrame(frame.bytes.clear(), sentNumber);
         socket.sendBytes(frame.address, frameBytes);
         freeLargeFrames();
     }
@@ -180,11 +194,12 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
     /** The frames of {@code requests} have at most {@link #MAX_SEQUENCE_BYTES}. */
     void sendSequence(List<Request> requests) throws IOException {
         ByteBuffer frame = buffer.bytes.clear().position(HEADER_BYTES);
+        expectedNumber = sentNumber + 1;
         for (Request request : requests) {
-            request.writeFrame(frame);
+            request.writeFrame(frame, ++sentNumber);
         }
         int frameBytes = frame.position();
-        writeHeader(frame.clear(), SEQUENCE, new byte[0], frameBytes - HEADER_BYTES, 0);
+        writeHeader(frame.clear(), SEQUENCE, new byte[0], frameBytes - HEADER_BYTES, 0, expectedNumber);
         socket.sendBytes(buffer.address, frameBytes);
     }
 
@@ -197,7 +212,9 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         int byteCount = Libc.callFunction(READ, pipeDescriptor, buffer.address, BUFFER_BYTES, 0);
         List<Frame> frames = new ArrayList<>();
         for (int offset = 0; offset < byteCount; ) {
-            frames.add(parseFrame(buffer.bytes.clear(), offset));
+            checkRequestNumber(buffer.bytes.clear(), offset);
+            expectedNumber++;
+            frames.add(parseFrame(buffer.bytes, offset));
             offset += HEADER_BYTES
                     + buffer.bytes.getInt(offset + Integer.BYTES)
                     + frames.getLast().payload.limit();
@@ -205,20 +222,13 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         return frames;
     }
 
-    void refuseCall(int kind, String message) {
-        sendHeader(kind, message, 0);
-    }
-
     @Override
     public void beginResult(String failure, int byteCount) {
-        sendHeader(failure.isEmpty() ? RESULT : FAILED, failure, byteCount);
-    }
-
-    private void sendHeader(int kind, String text, int payloadBytes) {
+        int kind = failure.isEmpty() ? RESULT : FAILED;
         freeLargeFrames();
         writeBytes(
                 buffer.address,
-                writeHeader(buffer.bytes.clear(), kind, text.getBytes(UTF_8), payloadBytes, 0)
+                writeHeader(buffer.bytes.clear(), kind, failure.getBytes(UTF_8), byteCount, 0, expectedNumber)
                         .position());
     }
 
@@ -232,12 +242,13 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
     }
 
     private static ByteBuffer writeHeader(
-            ByteBuffer frame, int kind, byte[] text, int payloadBytes, long deadlineNanos) {
+            ByteBuffer frame, int kind, byte[] text, int payloadBytes, long deadlineNanos, long requestNumber) {
         return frame.order(ByteOrder.LITTLE_ENDIAN)
                 .putInt(kind)
                 .putInt(text.length)
                 .putLong(payloadBytes)
                 .putLong(deadlineNanos)
+                .putLong(requestNumber)
                 .put(text);
     }
 
@@ -246,6 +257,7 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         socket.waitForInput(-1);
         int receivedBytes = socket.receiveAtLeast(buffer.address, HEADER_BYTES, BUFFER_BYTES);
         ByteBuffer header = buffer.bytes.clear();
+        checkRequestNumber(header, 0);
         int textBytes = header.getInt(Integer.BYTES);
         long payloadBytes = header.getLong(2 * Integer.BYTES);
         if (payloadBytes < 0 || payloadBytes > ModelProtocol.MAX_BODY_BYTES) {
@@ -253,8 +265,11 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
                     + " bytes; the limit is " + ModelProtocol.MAX_BODY_BYTES);
         }
         int frameBytes = HEADER_BYTES + textBytes + (int) payloadBytes;
-        if (textBytes < 0 || textBytes > MAX_TEXT_BYTES || receivedBytes > frameBytes) {
+        if (textBytes < 0 || textBytes > MAX_TEXT_BYTES) {
             throw new OperationFailedException("the model's parameters exceed " + MAX_TEXT_BYTES + " bytes");
+        }
+        if (receivedBytes > frameBytes) {
+            throw new OperationFailedException("the interpreter has sent more than one reply to a request");
         }
         NativeBlock frame = buffer;
         if (frameBytes > BUFFER_BYTES) {
@@ -265,14 +280,19 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
         return parseFrame(frame.bytes.order(ByteOrder.LITTLE_ENDIAN), 0);
     }
 
+    private void checkRequestNumber(ByteBuffer source, int frameOffset) {
+        long number = source.getLong(frameOffset + REQUEST_NUMBER_OFFSET);
+        if (number != expectedNumber || number > sentNumber) {
+            throw new OperationFailedException(
+                    "the interpreter has sent a frame for request " + number + "; expected " + expectedNumber);
+        }
+    }
+
     private static Frame parseFrame(ByteBuffer source, int offset) {
         int textBytes = source.getInt(offset + Integer.BYTES);
         return new Frame(
                 source.getInt(offset),
-                textBytes == 0
-                        ? ""
-                        : UTF_8.decode(source.slice(offset + HEADER_BYTES, textBytes))
-                                .toString(),
+                source.slice(offset + HEADER_BYTES, textBytes),
                 source.slice(offset + HEADER_BYTES + textBytes, (int) source.getLong(offset + 2 * Integer.BYTES)));
     }
 

@@ -8,15 +8,15 @@ import com.dinvale.modelpool.api.tensor.Parameter;
 import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonToken;
 import com.google.gson.stream.JsonWriter;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** The JSON in the frames of a {@link PythonInterpreter}. */
 final class PythonMessages {
@@ -40,7 +40,7 @@ final class PythonMessages {
     /** Returns the records of a response's parameters. */
     static byte[] decodeParameters(String text) {
         try {
-            return text.isEmpty() ? ParameterRecords.NONE : readParameters(new JsonReader(new StringReader(text)));
+            return text.isEmpty() ? ParameterRecords.NONE : readParameters(new JsonReader(new StringReader(text)), false);
         } catch (IOException | InvalidInputException e) {
             throw new OperationFailedException(
                     "the response's parameters are invalid: "
@@ -49,30 +49,36 @@ final class PythonMessages {
         }
     }
 
-    private static byte[] readParameters(JsonReader reader) throws IOException {
+    private static byte[] readParameters(JsonReader reader, boolean keepsRequestId) throws IOException {
         Map<String, Object> values = new LinkedHashMap<>();
         new JsonParameters().readValues(reader, values);
-        values.remove(Parameter.REQUEST_ID);
-        return ParameterRecords.encodeParameters(values.entrySet().stream()
+        Object requestId = values.remove(Parameter.REQUEST_ID);
+        byte[] records = ParameterRecords.encodeParameters(values.entrySet().stream()
                 .map(entry -> new Parameter(Parameter.Scope.MESSAGE, "", entry.getKey(), entry.getValue()))
                 .toList());
+        byte[] idRecord = ParameterRecords.encodeRequestId(keepsRequestId && requestId instanceof String id ? id : "");
+        return ByteBuffer.allocate(records.length + idRecord.length).put(records).put(idRecord).array();
     }
 
-    /** The calls share the payload of {@code frame}. */
-    static List<BatchContext.Call> decodeCalls(PythonInterpreter.Frame frame) {
-        List<BatchContext.Call> calls = new ArrayList<>();
+    /**
+     * Passes each call of {@code frame} to {@code consumer}, and returns their number. The calls share the frame's payload.
+     * The parameters of all of them would not fit the heap, if many requests wait.
+     */
+    static int decodeCalls(PythonInterpreter.Frame frame, Consumer<BatchContext.Call> consumer) {
+        int callCount = 0;
         int offset = 0;
-        try (JsonReader reader = new JsonReader(new StringReader(frame.text()))) {
-            for (reader.beginArray(); reader.hasNext(); reader.endObject()) {
+        try (JsonReader reader = new BoundedJsonReader(frame.encodedText())) {
+            for (reader.beginArray(); reader.peek() != JsonToken.END_ARRAY; reader.endObject()) {
                 reader.beginObject();
                 // The adapter writes the keys in this order.
                 String model = skipName(reader).nextString();
                 String version = skipName(reader).nextString();
-                byte[] parameterRecords = readParameters(skipName(reader));
+                byte[] parameterRecords = readParameters(skipName(reader), true);
                 ByteBuffer inputs =
                         frame.payload().slice(offset, skipName(reader).nextInt());
                 TensorBatch.decodeBatch(inputs);
-                calls.add(new BatchContext.Call(model, version, inputs, parameterRecords));
+                consumer.accept(new BatchContext.Call(model, version, inputs, parameterRecords));
+                callCount++;
                 offset += inputs.limit();
             }
         } catch (IOException | InvalidInputException e) {
@@ -81,7 +87,7 @@ final class PythonMessages {
                             + String.valueOf(e.getMessage()).lines().findFirst().orElse(""),
                     e);
         }
-        return calls;
+        return callCount;
     }
 
     private static JsonReader skipName(JsonReader reader) throws IOException {

@@ -1,15 +1,20 @@
 package com.dinvale.modelpool.runtime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
+import com.google.gson.JsonElement;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /** A model that the Python adapter runs, as a {@link Program} with one process for each request (journal/python-runtime.md). */
@@ -31,9 +36,29 @@ final class PythonModel implements Model {
         }
     }
 
+    /** Drops its request once that is sent, because the heap has no space for the texts of all requests that may wait. */
+    private static final class SingleExchange implements Exchange {
+        private PythonInterpreter.@Nullable Request request;
+
+        SingleExchange(PythonInterpreter.Request request) {
+            this.request = request;
+        }
+
+        long getFrameBytes() {
+            return Objects.requireNonNull(request).getFrameBytes();
+        }
+
+        @Override
+        public void beginExchange(PythonInterpreter interpreter) throws IOException {
+            interpreter.sendRequest(Objects.requireNonNull(request));
+            request = null;
+        }
+    }
+
     private final Program program;
     private final PythonInterpreters interpreters;
     private final Signature signature;
+    private final DeclaredOutputs declaredOutputs;
     private final boolean checked;
     private volatile @Nullable PlainText lastPlainText;
     private volatile boolean serving;
@@ -43,6 +68,7 @@ final class PythonModel implements Model {
         interpreters = new PythonInterpreters(program, ProgramCommand.getSocket(request), request.slotCount());
         signature = InferenceMessages.parseSignature(interpreters.getMetadata());
         checked = interpreters.getMetadata().get("checked").getAsBoolean();
+        declaredOutputs = new DeclaredOutputs(interpreters.getMetadata().has("declares_outputs") ? signature.outputs() : List.of());
         program.bindNewThreads();
     }
 
@@ -54,6 +80,12 @@ final class PythonModel implements Model {
     @Override
     public boolean checksOwnInputs() {
         return !checked;
+    }
+
+    @Override
+    public boolean allowsJoining() {
+        JsonElement joinable = interpreters.getMetadata().get("joinable");
+        return joinable == null || joinable.getAsBoolean();
     }
 
     @Override
@@ -100,9 +132,8 @@ final class PythonModel implements Model {
             sink.writeOutputs(List.of(), ParameterRecords.NONE);
             return;
         }
-        PythonInterpreter.Request encoded =
-                createRequest(request, control.getContext().getStopNanos(), control);
-        runExchange(interpreter -> interpreter.sendRequest(encoded), encoded.getFrameBytes(), control, sink);
+        SingleExchange exchange = new SingleExchange(createRequest(request, control.getContext().getStopNanos(), control));
+        runExchange(exchange, exchange.getFrameBytes(), control, sink);
     }
 
     private PythonInterpreter.Request createRequest(TensorBatch request, long stopNanos, RequestControl control) {
@@ -124,7 +155,7 @@ final class PythonModel implements Model {
             members.getFirst().runAlone(this, control);
             return 1;
         }
-        PythonSequence sequence = new PythonSequence(members, requests, control);
+        PythonSequence sequence = new PythonSequence(this, members, requests, control);
         try {
             runExchange(sequence, 0, control, sequence);
         } catch (RuntimeException | OutOfMemoryError e) {
@@ -186,12 +217,12 @@ final class PythonModel implements Model {
         try {
             if (control.isCancelled()) {
                 return new PythonInterpreter.Frame(
-                        PythonInterpreter.FAILED, "the request was cancelled", ByteBuffer.allocate(0));
+                        PythonInterpreter.FAILED, UTF_8.encode("the request was cancelled"), ByteBuffer.allocate(0));
             }
             exchange.beginExchange(interpreter);
             PythonInterpreter.Frame frame = interpreter.readFrame();
             for (; frame.kind() == PythonInterpreter.CALLS; frame = interpreter.readFrame()) {
-                runCalls(interpreter, PythonMessages.decodeCalls(frame), exchange.isNeeded(), control);
+                runCalls(interpreter, frame, exchange.isNeeded(), control);
             }
             return frame;
         } catch (IOException e) {
@@ -205,6 +236,7 @@ final class PythonModel implements Model {
                     "the interpreter has crashed or exited; 'modelpool logs' has its output", e);
         } catch (RuntimeException | OutOfMemoryError e) {
             interpreter.killProcess();
+            control.getContext().exitIfResultsRemain();
             throw e;
         } finally {
             control.setCancelHandler(null);
@@ -212,15 +244,22 @@ final class PythonModel implements Model {
         }
     }
 
+    /** A run that cannot make its calls is ended, because a model could handle a refusal, and answer or remember it. */
     private void runCalls(
-            PythonInterpreter interpreter, List<BatchContext.Call> calls, boolean needed, RequestControl control)
+            PythonInterpreter interpreter, PythonInterpreter.Frame frame, boolean needed, RequestControl control)
             throws IOException {
         BatchContext context = control.getContext();
-        if (!serving || !needed || context.isJoined()) {
-            for (int index = 0; index < calls.size(); index++) {
-                interpreter.refuseCall(
-                        serving ? PythonInterpreter.JOINED : PythonInterpreter.FAILED,
-                        "MODEL_LOADING: a warm-up request calls no model");
+        if (context.isJoined()) {
+            throw new BatchJoiner.UnjoinableException();
+        }
+        if (!needed) {
+            throw new CancellationException("the batch was split");
+        }
+        // No call is sent unless all are valid.
+        int callCount = PythonMessages.decodeCalls(frame, _ -> {});
+        if (!serving) {
+            for (int index = 0; index < callCount; index++) {
+                interpreter.beginResult("MODEL_LOADING: a warm-up request calls no model", 0);
             }
             return;
         }
@@ -228,22 +267,23 @@ final class PythonModel implements Model {
         interpreters.addCallerCount(1);
         endBatch(control);
         try {
-            context.waitForCalls(calls, maxBatchCount);
+            PythonMessages.decodeCalls(frame, context::sendCall);
+            context.waitForCalls(maxBatchCount);
         } finally {
             beginBatch(control);
             interpreters.addCallerCount(-1);
         }
-        context.relayResults(calls.size(), interpreter);
+        context.relayResults(callCount, interpreter);
     }
 
-    static void writeOutcome(PythonInterpreter.Frame frame, OutputSink sink) {
+    void writeOutcome(PythonInterpreter.Frame frame, OutputSink sink) {
         switch (frame.kind()) {
             case PythonInterpreter.RESULT ->
-                sink.writeOutputs(decodeOutputs(frame), PythonMessages.decodeParameters(frame.text()));
-            case PythonInterpreter.INVALID_INPUT -> throw new InvalidInputException(frame.text());
-            case PythonInterpreter.DEPENDENCY_FAILED -> throw new DependencyFailedException(frame.text());
+                declaredOutputs.writeOutputs(decodeOutputs(frame), PythonMessages.decodeParameters(frame.decodeText()), sink);
+            case PythonInterpreter.INVALID_INPUT -> throw new InvalidInputException(frame.decodeText());
+            case PythonInterpreter.DEPENDENCY_FAILED -> throw new DependencyFailedException(frame.decodeText());
             case PythonInterpreter.OUT_OF_MEMORY -> throw new OutOfMemoryError();
-            default -> throw new OperationFailedException(frame.text());
+            default -> throw new OperationFailedException(frame.decodeText());
         }
     }
 

@@ -13,6 +13,7 @@ final class PythonSequence implements PythonModel.Exchange, Model.OutputSink {
     /** The interpreter starts no request after 3 ms. The one that then runs must be known, in case the batch is split. */
     private static final int POLL_MILLIS = 4;
 
+    private final PythonModel model;
     private final List<BatchMember> members;
     private final List<PythonInterpreter.Request> requests;
     private final RequestControl control;
@@ -22,7 +23,8 @@ final class PythonSequence implements PythonModel.Exchange, Model.OutputSink {
     private boolean needed = true;
 
     /** {@code requests} are those of the first of {@code members}, of which the very first has been started. */
-    PythonSequence(List<BatchMember> members, List<PythonInterpreter.Request> requests, RequestControl control) {
+    PythonSequence(PythonModel model, List<BatchMember> members, List<PythonInterpreter.Request> requests, RequestControl control) {
+        this.model = model;
         this.members = members;
         this.requests = requests;
         this.control = control;
@@ -35,7 +37,7 @@ final class PythonSequence implements PythonModel.Exchange, Model.OutputSink {
             ended = interpreter.waitForFrame(POLL_MILLIS);
             for (PythonInterpreter.Frame reply : interpreter.readEarlyReplies()) {
                 try {
-                    PythonModel.writeOutcome(reply, this);
+                    model.writeOutcome(reply, this);
                 } catch (RuntimeException | OutOfMemoryError e) {
                     setError(e);
                 }

@@ -26,7 +26,6 @@ final class RequestLoop {
     private long startEvictionCount;
     private boolean joins;
     private int modelId;
-    private long batchCount;
 
     /** {@code runners} takes a model's id, and is called only once a batch has arrived. */
     RequestLoop(
@@ -55,13 +54,12 @@ final class RequestLoop {
         try {
             frame = channel.readFrame();
         } catch (OutOfMemoryError e) {
-            batchCount++;
             channel.setReply(ModelProtocol.BATCH_TOO_LARGE, new byte[0]);
             channel.sendReply();
             return;
         }
         if (frame.kind() == ModelProtocol.REQUEST) {
-            serveBatch(++batchCount, frame.body());
+            serveBatch(channel.getBatchNumber(), frame.body());
         } else {
             sharedModels.serveFrame(channel, frame, control.getThreadId());
         }

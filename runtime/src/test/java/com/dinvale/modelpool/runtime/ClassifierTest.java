@@ -61,6 +61,17 @@ class ClassifierTest {
     }
 
     @Test
+    void integerScoresAreNotRounded() {
+        ByteBuffer data = ByteBuffer.allocate(24).order(ByteOrder.LITTLE_ENDIAN);
+        data.asLongBuffer().put(new long[] {1L << 53, (1L << 53) + 1, -1});
+
+        assertThat(listTexts(classify(Classifier.WITHOUT_LABELS, new Tensor("y", DataType.INT64, new long[] {3}, data), 3)))
+                .containsExactly("9007199254740993:1", "9007199254740992:0", "-1:2");
+        assertThat(listTexts(classify(Classifier.WITHOUT_LABELS, new Tensor("y", DataType.UINT64, new long[] {3}, data), 2)))
+                .containsExactly("18446744073709551615:2", "9007199254740993:1");
+    }
+
+    @Test
     void textHasNoClasses() {
         assertThatThrownBy(() -> classify(Classifier.WITHOUT_LABELS, Tensor.createBytes("y", new byte[1]), 1))
                 .hasMessageContaining("classification needs numbers");

@@ -309,4 +309,118 @@ class PythonRuntimeTest extends ProgramFixture {
         assertThat(replies).map(reply -> readText(reply.join())).containsExactly("0", "1", "2");
         assertThat(worker.childCalls).isEmpty();
     }
+
+    @Test
+    void joinedRunThatCallsAModelHasNoResult() throws IOException {
+        worker.loadModel(createClass("pass").setMaxBatchSize(8));
+        String code = """
+                outputs = {'y': ['own'] * len(inputs['x'])}
+                try:
+                    if len(inputs['x']) > 1: context.infer('child', {})
+                except BaseException: outputs = {'y': ['default'] * len(inputs['x'])}
+                """;
+
+        List<Reply> replies = sendBurst(4, createCode(code), createColumn("x"));
+
+        assertThat(replies).map(PythonRuntimeTest::readText).containsOnly("own");
+        assertThat(replies.getLast().message().getCompleted().getBatchSize()).isEqualTo(3);
+        assertThat(worker.childCalls).isEmpty();
+    }
+
+    @Test
+    void batchMayHaveMoreTensorsThanFitTheHeap() throws IOException {
+        worker.loadModel(createClass("pass").setMaxBatchSize(256));
+        List<Tensor> inputs = new ArrayList<>(List.of(createCode("outputs = inputs")));
+        IntStream.range(0, 1000).forEach(index -> inputs.add(createColumn("column" + index)));
+
+        List<Reply> replies = sendBurst(257, inputs.toArray(Tensor[]::new));
+
+        assertThat(replies).allMatch(reply -> reply.outputs().size() == 1000);
+        assertThat(replies.getLast().message().getCompleted().getBatchSize()).isGreaterThan(200);
+        assertThat(worker.failures).isEmpty();
+    }
+
+    private static Tensor createColumn(String name) {
+        return new Tensor(name, DataType.INT8, new long[] {1}, ByteBuffer.allocate(1));
+    }
+
+    /** The worker receives all requests before the first has ended. */
+    private List<Reply> sendBurst(int requestCount, Tensor... inputs) {
+        List<CompletableFuture<Reply>> replies = new ArrayList<>();
+        worker.runOnLoop(_ -> IntStream.range(0, requestCount).forEach(_ -> replies.add(worker.sendRequest("model", inputs))));
+        return replies.stream().map(CompletableFuture::join).toList();
+    }
+
+    @Test
+    void interruptedCallLeavesNoResultForLaterCallsOrRequests() throws IOException {
+        worker.loadModel(createClass("pass"));
+        Path home = directory.resolve("run/1/home");
+        long pid = Long.parseLong(runCommand("text = os.getpid()"));
+        CompletableFuture<Reply> interrupted = sendCommand("""
+                import signal
+                signal.signal(signal.SIGTERM, lambda *_: 1 / 0)
+                try: context.infer('child', {'x': [1]})
+                except ZeroDivisionError: open(os.environ['HOME'] + '/interrupted', 'w').close()
+                text = context.infer('child', {'x': [2]})['x'][0]
+                """);
+        Reply abandoned = takeChildCall();
+
+        ProcessHandle.of(pid).orElseThrow().destroy();
+        waitUntil("the signal's handler to run", () -> Files.exists(home.resolve("interrupted")));
+        worker.answerChildCall(abandoned, "");
+        worker.answerChildCall(takeChildCall(), "");
+
+        assertThat(readText(interrupted.join())).isEqualTo("2");
+        assertThat(runCommand("text = os.getpid()")).isEqualTo(Long.toString(pid));
+    }
+
+    @Test
+    void surplusReplyReachesNoOtherRequest() throws IOException {
+        worker.loadModel(createClass("pass"));
+        String early = runCommand("""
+                parts = modelpool.tensors.encode_tensors({'text': 'early'})
+                context._channel.send_frame(context._request_number, modelpool.context.RESULT, b'', parts)
+                while not os.path.exists(os.environ['HOME'] + '/go'): time.sleep(0.01)
+                os.read(context._channel.connection.fileno(), 1 << 16)
+                text = 'surplus'
+                """);
+        Files.createFile(directory.resolve("run/1/home/go"));
+
+        assertThat(early).isEqualTo("early");
+        assertThat(runToFailure("text = 'second'").getErrorMessage()).contains("a frame for request 1; expected 2");
+        assertThat(runCommand("text = 'third'")).isEqualTo("third");
+    }
+
+    @Test
+    void parametersOfWaitingRequestsMayExceedTheHeap() throws IOException {
+        worker.loadModel(createClass("pass").setMemoryBytes(1 << 30));
+        String code = "text = len(context.infer_all([('child', {}, '', {'p': 'x' * 60_000})] * 16))";
+
+        List<CompletableFuture<Reply>> replies = IntStream.range(0, 24).mapToObj(_ -> sendCommand(code)).toList();
+
+        IntStream.range(0, 24 * 16).mapToObj(_ -> takeChildCall()).toList().forEach(call -> worker.answerChildCall(call, ""));
+        assertThat(replies).map(reply -> readText(reply.join())).containsOnly("16");
+    }
+
+    @Test
+    void longErrorKeepsItsCause() throws IOException {
+        worker.loadModel(createClass("pass"));
+
+        Completed completed = runToFailure("float('x' * 2_000_000)");
+
+        assertThat(completed.getStatus()).isEqualTo(Completed.Status.INVALID_INPUT);
+        assertThat(completed.getErrorMessage()).startsWith("ValueError: could not convert string to float");
+    }
+
+    @Test
+    void outputsMatchTheirDeclaration() throws IOException {
+        worker.loadModel(createClass("self.outputs = {'y': ('FP32', [-1])}"));
+
+        Tensor output = sendCommand("outputs = {'y': np.float64(0.5)}").join().requireOutput();
+
+        assertThat(output.getShape()).containsExactly(1);
+        assertThat(output.getData().getFloat()).isEqualTo(0.5f);
+        assertThat(runToFailure("outputs = {'y': np.ones((2, 2))}").getErrorMessage())
+                .isEqualTo("output 'y' has datatype FP64 and shape [2, 2], but the model declares FP32 and [-1]");
+    }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 
 /** Joins tensors of equal shapes along their first dimension, and splits them again. Nothing is ever padded. */
 public final class TensorRows {
@@ -36,22 +37,33 @@ public final class TensorRows {
         return equal;
     }
 
-    /** All of {@code requests} have equal shapes, with a first dimension. {@code allocator} takes a size in bytes. */
+    /**
+     * All of {@code requests} have equal shapes, with a first dimension. It uses one at a time, so the list may decode them on
+     * demand. {@code allocator} takes a size in bytes.
+     */
     public static List<Tensor> joinRows(List<List<Tensor>> requests, IntFunction<ByteBuffer> allocator) {
-        List<Tensor> joined = new ArrayList<>();
-        for (int inputIndex = 0; inputIndex < requests.getFirst().size(); inputIndex++) {
-            int byteCount = 0;
-            for (List<Tensor> request : requests) {
-                byteCount = Math.addExact(byteCount, request.get(inputIndex).getByteCount());
+        List<Tensor> first = requests.getFirst();
+        int[] byteCounts = new int[first.size()];
+        for (List<Tensor> request : requests) {
+            for (int index = 0; index < byteCounts.length; index++) {
+                byteCounts[index] = Math.addExact(byteCounts[index], request.get(index).getByteCount());
             }
-            ByteBuffer contents = allocator.apply(byteCount);
-            for (List<Tensor> request : requests) {
-                contents.put(request.get(inputIndex).getData());
+        }
+        ByteBuffer[] contents = new ByteBuffer[byteCounts.length];
+        for (int index = 0; index < contents.length; index++) {
+            contents[index] = allocator.apply(byteCounts[index]);
+        }
+        for (List<Tensor> request : requests) {
+            for (int index = 0; index < contents.length; index++) {
+                contents[index].put(request.get(index).getData());
             }
-            Tensor first = requests.getFirst().get(inputIndex);
-            long[] shape = first.getShape();
+        }
+        List<Tensor> joined = new ArrayList<>(contents.length);
+        for (int index = 0; index < contents.length; index++) {
+            Tensor tensor = first.get(index);
+            long[] shape = tensor.getShape();
             shape[0] *= requests.size();
-            joined.add(new Tensor(first.getName(), first.getDataType(), shape, contents.flip()));
+            joined.add(new Tensor(tensor.getName(), tensor.getDataType(), shape, contents[index].flip()));
         }
         return joined;
     }
@@ -63,28 +75,36 @@ public final class TensorRows {
      */
     public static List<List<Tensor>> splitRows(List<Tensor> tensors, int partCount) {
         List<List<Tensor>> parts = new ArrayList<>(partCount);
-        for (int index = 0; index < partCount; index++) {
-            parts.add(new ArrayList<>(tensors.size()));
-        }
-        for (Tensor tensor : tensors) {
-            long[] shape = tensor.getShape();
-            if (shape.length == 0 || shape[0] % partCount != 0) {
-                throw new IllegalArgumentException("tensor '" + tensor.getName() + "' of shape "
-                        + Arrays.toString(shape) + " does not have " + partCount + " equal parts");
-            }
-            shape[0] /= partCount;
-            int elementCount = Tensor.countElements(tensor.getName(), shape);
-            ByteBuffer contents = tensor.getData();
-            int start = 0;
-            for (List<Tensor> part : parts) {
-                int end = start + elementCount * tensor.getDataType().getElementBytes();
-                for (int index = 0; tensor.getDataType() == DataType.BYTES && index < elementCount; index++) {
-                    end += Integer.BYTES + contents.getInt(end);
-                }
-                part.add(new Tensor(tensor.getName(), tensor.getDataType(), shape, contents.slice(start, end - start)));
-                start = end;
-            }
-        }
+        splitRows(tensors, partCount, (part, _) -> parts.add(part));
         return parts;
+    }
+
+    /** Passes each part and its index to {@code consumer}, and keeps none of them. */
+    public static void splitRows(List<Tensor> tensors, int partCount, ObjIntConsumer<List<Tensor>> consumer) {
+        int[] offsets = new int[tensors.size()];
+        for (int partIndex = 0; partIndex < partCount; partIndex++) {
+            List<Tensor> part = new ArrayList<>(offsets.length);
+            for (int index = 0; index < offsets.length; index++) {
+                part.add(slicePart(tensors.get(index), partCount, offsets[index]));
+                offsets[index] += part.getLast().getByteCount();
+            }
+            consumer.accept(part, partIndex);
+        }
+    }
+
+    private static Tensor slicePart(Tensor tensor, int partCount, int start) {
+        long[] shape = tensor.getShape();
+        if (shape.length == 0 || shape[0] % partCount != 0) {
+            throw new IllegalArgumentException("tensor '" + tensor.getName() + "' of shape " + Arrays.toString(shape)
+                    + " does not have " + partCount + " equal parts");
+        }
+        shape[0] /= partCount;
+        int elementCount = Tensor.countElements(tensor.getName(), shape);
+        ByteBuffer contents = tensor.getData();
+        int end = start + elementCount * tensor.getDataType().getElementBytes();
+        for (int index = 0; tensor.getDataType() == DataType.BYTES && index < elementCount; index++) {
+            end += Integer.BYTES + contents.getInt(end);
+        }
+        return new Tensor(tensor.getName(), tensor.getDataType(), shape, contents.slice(start, end - start));
     }
 }

@@ -66,7 +66,8 @@ final class ModelCalls {
                 .getBytes(UTF_8);
         connection.writeFrame(
                 ModelProtocol.CHILD_RESULT,
-                ByteBuffer.allocate(Integer.BYTES + text.length)
+                ByteBuffer.allocate(ModelProtocol.CHILD_RESULT_HEADER_BYTES + text.length)
+                        .putLong(connection.getBatchNumber())
                         .putInt(text.length)
                         .put(text)
                         .array(),

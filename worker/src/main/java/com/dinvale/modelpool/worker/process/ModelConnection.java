@@ -55,6 +55,9 @@ final class ModelConnection implements EpollIoHandle {
     private @Nullable Listener process;
     private boolean closed;
 
+    /** Counts the batches that were sent. */
+    private long batchNumber;
+
     /** What the last read has brought of the next frame's prefix. */
     private byte[] partialPrefix = {};
 
@@ -109,8 +112,13 @@ final class ModelConnection implements EpollIoHandle {
         sendBytes();
     }
 
+    long getBatchNumber() {
+        return batchNumber;
+    }
+
     /** Sends a batch, without taking ownership of {@code inputs} or of {@code trailer}, which follows them. */
     void writeBatch(int modelId, int slotCount, boolean joins, List<RequestInput> inputs, ByteBuf trailer) {
+        batchNumber++;
         ByteBuffer frame = owner.writeBuffer
                 .clear()
                 .putInt(0)
@@ -256,6 +264,10 @@ final class ModelConnection implements EpollIoHandle {
             int bodyBytes = input.getInt();
             byte kind = input.get();
             Cost cost = new Cost(input.getLong(), input.getLong());
+            long answeredNumber = input.getLong();
+            if (answeredNumber != batchNumber) {
+                throw new IllegalStateException("a frame answers batch " + answeredNumber + "; expected " + batchNumber);
+            }
             if (bodyBytes < 0 || bodyBytes > ModelProtocol.MAX_BODY_BYTES) {
                 throw new IllegalStateException(
                         "a frame has " + bodyBytes + " bytes; the limit is " + ModelProtocol.MAX_BODY_BYTES);

@@ -138,6 +138,19 @@ class ModelConnectionTest implements ModelConnection.Listener {
     }
 
     @Test
+    void replyToAnEarlierBatchClosesTheConnection() throws IOException {
+        loop.callAndWait(() -> {
+            connected.join().writeBatch(0, 1, false, List.of(), Unpooled.EMPTY_BUFFER);
+            return 0;
+        });
+
+        peer.write(encodeFrame(ModelProtocol.RESULT, new byte[] {1}).putLong(ModelProtocol.REPLY_PREFIX_BYTES - Long.BYTES, 1));
+        peer.write(encodeFrame(ModelProtocol.RESULT, new byte[] {2}));
+
+        assertThat(bodyCountAtDisconnection.join()).isEqualTo(1);
+    }
+
+    @Test
     void lastFrameOfAProcessIsDeliveredAfterAFailedWrite() {
         loop.callAndWait(() -> {
             try {
