@@ -2,10 +2,13 @@
 
 from __future__ import annotations
 
+import functools
+import hashlib
 import importlib.machinery
 import importlib.util
-import io
+import math
 import os
+import re
 import sys
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
@@ -13,14 +16,17 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from modelpool.categories import (
-    Categories,
-    read_estimator_categories,
-    read_lightgbm_categories,
-    read_xgboost_categories,
-)
+from modelpool.categories import NO_CATEGORIES, Categories, read_xgboost_categories
 from modelpool.context import Context
-from modelpool.tensors import Array, Tensors, describe_tensor, get_datatype
+from modelpool.estimators import get_column_names, inspect_model, is_instance
+from modelpool.lightgbm_categories import read_lightgbm_categories
+from modelpool.tables import call_with_frame, convert_outputs, create_matrix, select_matrix
+from modelpool.tensors import Array, Tensors, describe_tensor, get_datatype, get_dtype
+
+MAX_LISTED_COLUMNS_LENGTH = 200
+
+# The release that has saved an XGBoost model is the last entry of the file, in JSON or in UBJSON.
+XGBOOST_VERSION_PATTERN = re.compile(rb'version(?:"\s*:\s*\[\s*(\d+)\s*,\s*(\d+)|\[#L.{8}i(.)i(.))', re.DOTALL)
 
 Metadata = list[dict[str, Any]]
 
@@ -66,86 +72,71 @@ def describe_declaration(model: Any, attribute: str) -> Metadata:
     return [describe_tensor(name, *value) for name, value in declaration.items()]
 
 
-def decode_text(array: Array) -> Array:
-    if not array.dtype.hasobject:
-        return array
-    return np.array([element.decode() for element in array.flat], object).reshape(array.shape)
+class Table(NamedTuple):
+    """The columns that a model takes. A name or count that it does not record is absent."""
+
+    column_names: Sequence[str]
+    column_count: int | None
+    needs_fp64: bool
+    has_text: bool
 
 
-def select_single_input(inputs: Tensors) -> Array:
-    if len(inputs) != 1:
-        raise ValueError(f"the request has the inputs {list(inputs)}; expected one")
-    return decode_text(next(iter(inputs.values())))
-
-
-def create_features(
-    inputs: Tensors, column_names: Sequence[str], column_count: int | None, categories: Categories | None = None
-) -> Any:
-    """Takes one matrix of any name, or an input for each of `column_names`.
-
-    Returns a matrix of numbers and codes if there are `categories`, and otherwise a data frame if there are names.
-    """
-    by_column = bool(column_names) and (len(inputs) > 1 or list(inputs) == list(column_names))
-    if by_column:
-        columns = {name: decode_text(inputs[name]) for name in column_names}
-        for name, column in columns.items():
-            if column.ndim == 0 or column.size != len(column):
-                raise ValueError(f"input '{name}' has shape {list(column.shape)}; expected one value for each row")
-        if categories is not None:
-            return categories.encode_columns([column.reshape(-1) for column in columns.values()])
-        import pandas
-
-        return pandas.DataFrame({name: column.reshape(-1) for name, column in columns.items()})
-    matrix = select_single_input(inputs)
-    if column_count is not None and (matrix.ndim != 2 or matrix.shape[1] != column_count):
-        raise ValueError(f"the input has shape {list(matrix.shape)}; expected [rows, {column_count}]")
-    if categories is not None:
-        return categories.encode_columns(list(matrix.T)) if categories.values_by_index else matrix
-    if column_names:
-        import pandas
-
-        return pandas.DataFrame(matrix, columns=column_names)
-    return matrix
-
-
-def describe_matrix(column_count: int | None) -> Metadata:
-    return [] if column_count is None else [describe_tensor("input", "FP32", [-1, column_count])]
-
-
-def describe_outputs(predict: Callable[[], Mapping[str, Any]]) -> Metadata:
-    """Returns the outputs of a probe request with one row, or none if the model rejects that row."""
-    try:
-        outputs = {name: np.asarray(value) for name, value in predict().items()}
-    except (ValueError, TypeError, AttributeError):
+def describe_table(table: Table) -> Metadata:
+    if table.column_count is None:
         return []
-    return [describe_tensor(name, get_datatype(array.dtype), [-1, *array.shape[1:]]) for name, array in outputs.items()]
+    inputs = [describe_tensor("input", "FP64" if table.needs_fp64 else "FP32", [-1, table.column_count])]
+    default_names = [f"Column_{index}" for index in range(table.column_count)]
+    if len(table.column_names) < 2 or list(table.column_names) == default_names:
+        return inputs
+    # The meaning of a matrix depends on the order of the columns. Clients do not see this entry, but a rollout compares it.
+    names = ", ".join(table.column_names)
+    if len(names) > MAX_LISTED_COLUMNS_LENGTH:
+        names = f"{names[:MAX_LISTED_COLUMNS_LENGTH]} ... ({hashlib.sha256(names.encode()).hexdigest()[:16]})"
+    return [*inputs, {**inputs[0], "name": f"matrix of the columns {names}", "optional": True}]
 
 
-def convert_to_dense(value: Any) -> Any:
-    return value.toarray() if hasattr(value, "toarray") else value
+def create_tabular_model(platform: str, methods: Mapping[str, Callable[[Tensors], Any]], table: Table) -> LoadedModel:
+    """Each of `methods` computes the output of its name, or a list of arrays with one for each target."""
 
+    def compute_outputs(inputs: Tensors, names: Sequence[str]) -> dict[str, Array]:
+        method_names = {name if name in methods else name.rpartition("_")[0] for name in names}
+        outputs = {}
+        for name, method in methods.items():
+            if name in method_names or not (names and method_names <= methods.keys()):
+                result = method(inputs)
+                has_targets = (
+                    name == "predict_proba" and isinstance(result, list) and all(np.ndim(each) == 2 for each in result)
+                )
+                outputs.update(
+                    {f"{name}_{index}": each for index, each in enumerate(result)} if has_targets else {name: result}
+                )
+        return convert_outputs(outputs, names)
 
-def create_tabular_model(
-    platform: str,
-    methods: Mapping[str, Callable[[Any], Any]],
-    column_names: Sequence[str],
-    column_count: int | None,
-    categories: Categories | None,
-) -> LoadedModel:
-    """Each of `methods` computes the output of its name."""
+    def describe_outputs(dtype: np.dtype[Any]) -> Metadata:
+        """Returns the outputs of a request with one row, or none if the model rejects zeros and missing values."""
+        for value in [0] if table.has_text else [0, math.nan]:
+            try:
+                outputs = compute_outputs(Tensors(input=np.full((1, table.column_count or 1), value, dtype)), [])
+                return [
+                    describe_tensor(name, get_datatype(each.dtype), [-1, *each.shape[1:]])
+                    for name, each in outputs.items()
+                ]
+            except Exception as error:
+                print(f"the model rejects a generated row of the value {value}: {error!r:.200}", file=sys.stderr)
+        return []
 
-    def compute_outputs(inputs: Tensors, names: Sequence[str]) -> dict[str, Any]:
-        for name in names:
-            if name not in methods:
-                raise ValueError(f"the model has no output '{name}'; it has {list(methods)}")
-        features = create_features(inputs, column_names, column_count, categories)
-        return {name: convert_to_dense(methods[name](features)) for name in names or methods}
+    outputs = describe_outputs(get_dtype("FP64" if table.needs_fp64 else "FP32"))
+    # Some models, such as KMeans, take only the dtype on which they were fitted.
+    wide_outputs = [] if outputs or table.needs_fp64 else describe_outputs(get_dtype("FP64"))
 
-    outputs = describe_outputs(lambda: compute_outputs(Tensors(input=np.zeros((1, column_count or 1), np.float32)), []))
-    return LoadedModel(
-        lambda inputs, context: compute_outputs(inputs, context.output_names),
-        create_metadata(platform, describe_matrix(column_count), outputs),
-    )
+    def predict(inputs: Tensors, context: Context) -> dict[str, Array]:
+        if wide_outputs:
+            inputs = Tensors(
+                {name: each.astype(np.float64) if each.dtype == np.float32 else each for name, each in inputs.items()}
+            )
+        return compute_outputs(inputs, context.output_names)
+
+    return LoadedModel(predict, create_metadata(platform, describe_table(table), outputs or wide_outputs))
 
 
 def load_pickle(file: Path) -> LoadedModel:
@@ -156,34 +147,77 @@ def load_pickle(file: Path) -> LoadedModel:
         from pickle import load
     with file.open("rb") as stream:
         estimator = load(stream)
-    if hasattr(estimator, "inplace_predict"):
+    if is_instance(estimator, "xgboost", "Booster"):
         return wrap_xgboost(estimator)
-    if hasattr(estimator, "pandas_categorical"):
+    if is_instance(estimator, "lightgbm", "Booster"):
         return wrap_lightgbm(estimator)
+    return wrap_estimator(estimator)
+
+
+def wrap_estimator(estimator: Any) -> LoadedModel:
     methods = {name: getattr(estimator, name) for name in ("predict", "predict_proba") if hasattr(estimator, name)}
     if not methods and hasattr(estimator, "transform"):
         methods = {"transform": estimator.transform}
     if not methods:
         raise TypeError(f"the file holds a {type(estimator).__name__}, which has neither predict nor transform")
-    column_names = list(getattr(estimator, "feature_names_in_", [])) if importlib.util.find_spec("pandas") else []
-    column_count, categories = getattr(estimator, "n_features_in_", None), read_estimator_categories(estimator)
+    has_pandas = importlib.util.find_spec("pandas") is not None
+    parts, column_names = inspect_model(estimator), get_column_names(estimator) if has_pandas else []
+    column_count = getattr(estimator, "n_features_in_", None)
+    if not column_names and has_pandas:
+        # A wrapper may not record the names that it passes on.
+        column_names = next(
+            (list(each.feature_names) for each in parts.categories if len(each.feature_names) == column_count), []
+        )
+    is_booster = is_instance(estimator, "xgboost", "XGBModel") or is_instance(estimator, "lightgbm", "LGBMModel")
+    takes_documents = hasattr(getattr(estimator, "steps", [("", estimator)])[0][1], "build_analyzer")
+
+    def call_method(method: Callable[[Any], Any], inputs: Tensors) -> Any:
+        """Each method gets its own copy of the inputs, because a step may change them in place."""
+        if is_booster and parts.categories:
+            return method(create_matrix(inputs, column_names, estimator.n_features_in_, parts.categories[0]))
+        if column_names:
+            return call_with_frame(method, inputs, column_names, parts.categories)
+        if len(inputs) > 1 and column_count is None and has_pandas:
+            # A transformer of the user's own often records nothing about its columns.
+            return call_with_frame(method, inputs, parts.order_names(list(inputs)), parts.categories)
+        matrix = select_matrix(inputs, column_count).copy()
+        return method(matrix.reshape(-1) if takes_documents and matrix.shape[1:] == (1,) else matrix)
+
+    has_text = any(values.has_text for each in parts.categories for values in each.lists)
     return create_tabular_model(
-        "sklearn", methods, column_names, column_count, categories if categories.values_by_index else None
+        "sklearn",
+        {name: functools.partial(call_method, method) for name, method in methods.items()},
+        Table(column_names, column_count, parts.needs_fp64, has_text),
     )
 
 
-def load_xgboost(file: Path) -> LoadedModel:
+def wrap_booster(
+    platform: str, predict: Callable[[Array], Any], names: Sequence[str], column_count: int, categories: Categories
+) -> LoadedModel:
+    return create_tabular_model(
+        platform,
+        {"predict": lambda inputs: predict(create_matrix(inputs, names, column_count, categories))},
+        Table(names, column_count, categories.needs_fp64, any(each.has_text for each in categories.lists)),
+    )
+
+
+def load_xgboost(file: Path, maps_categories: bool = True) -> LoadedModel:
+    """Without `maps_categories`, requests have the codes of categories instead of their values."""
     import xgboost
 
-    return wrap_xgboost(xgboost.Booster(model_file=bytearray(file.read_bytes())))
+    contents = bytearray(file.read_bytes())
+    match = XGBOOST_VERSION_PATTERN.search(contents[-100:])
+    version = [] if match is None else [int(match[1]), int(match[2])] if match[1] else [match[3][0], match[4][0]]
+    return wrap_xgboost(xgboost.Booster(model_file=contents), maps_categories, version)
 
 
-def wrap_xgboost(booster: Any) -> LoadedModel:
+def wrap_xgboost(booster: Any, maps_categories: bool = True, version: Sequence[int] = ()) -> LoadedModel:
     import xgboost
 
     booster.set_param({"nthread": int(os.environ["MODELPOOL_THREADS"])})
     linear = '"name":"gblinear"' in booster.save_config()
-    column_names, categories = booster.feature_names or [], read_xgboost_categories(booster)
+    column_names = booster.feature_names or []
+    categories = read_xgboost_categories(booster, version) if maps_categories else NO_CATEGORIES
     # XGBoost's check of the names would need a data frame for each request.
     booster.feature_names = None
     # After early stopping, the estimator that has saved the model predicts with the trees up to the best iteration.
@@ -195,116 +229,38 @@ def wrap_xgboost(booster: Any) -> LoadedModel:
             return booster.predict(xgboost.DMatrix(features))
         return booster.inplace_predict(features, iteration_range=iteration_range)
 
-    return create_tabular_model("xgboost", {"predict": predict}, column_names, booster.num_features(), categories)
+    return wrap_booster("xgboost", predict, column_names, booster.num_features(), categories)
 
 
-def load_lightgbm(file: Path) -> LoadedModel:
+def load_lightgbm(file: Path, maps_categories: bool = True) -> LoadedModel:
+    """Without `maps_categories`, requests have the codes of categories instead of their values."""
     import lightgbm
 
-    return wrap_lightgbm(lightgbm.Booster(model_str=file.read_text()))
+    return wrap_lightgbm(lightgbm.Booster(model_str=file.read_text()), maps_categories)
 
 
-def wrap_lightgbm(booster: Any) -> LoadedModel:
-    categories = read_lightgbm_categories(booster)
-    return create_tabular_model(
-        "lightgbm", {"predict": booster.predict}, booster.feature_name(), booster.num_feature(), categories
-    )
+def wrap_lightgbm(booster: Any, maps_categories: bool = True) -> LoadedModel:
+    def predict(features: Array) -> Any:
+        # LightGBM rounds a matrix of integers to float32. A model that was fitted on a data frame has seen them exactly.
+        is_exact = booster.pandas_categorical is not None and features.dtype.kind in "iu"
+        return booster.predict(features.astype(np.float64) if is_exact else features)
 
-
-def name_outputs(result: Any, name: str) -> dict[str, Any]:
-    """Flattens a dict or a tuple of outputs."""
-    if isinstance(result, dict):
-        return {str(key): value for key, value in result.items()}
-    if isinstance(result, tuple):
-        return {f"{name}_{index}": value for index, value in enumerate(result)}
-    return {name: result}
+    categories = read_lightgbm_categories(booster) if maps_categories else NO_CATEGORIES
+    return wrap_booster("lightgbm", predict, booster.feature_name(), booster.num_feature(), categories)
 
 
 def load_torchscript(file: Path) -> LoadedModel:
-    import torch
+    from modelpool import torchscript
 
-    module = torch.jit.load(io.BytesIO(file.read_bytes()), map_location="cpu").eval()
-    arguments = module.forward.schema.arguments[1:]
-    names = [argument.name for argument in arguments]
-
-    def predict(inputs: Tensors, _: Context) -> dict[str, Any]:
-        tensors = {name: torch.from_numpy(array) for name, array in inputs.items() if not array.dtype.hasobject}
-        if len(tensors) < len(inputs):
-            raise ValueError("an input has the datatype BYTES; expected numbers")
-        try:
-            with torch.inference_mode():
-                # The names of a traced module's arguments are often not the author's.
-                result = module(**tensors) if set(tensors) <= set(names) else module(*order_by_index(tensors))
-        except RuntimeError as error:
-            # PyTorch reports a wrong shape, datatype or number of arguments in this way, after its own traceback.
-            raise ValueError(str(error).strip().rpartition("\nRuntimeError: ")[2]) from error
-        outputs = name_outputs(tuple(result) if isinstance(result, list) else result, "output")
-        return {name: value.numpy() if torch.is_tensor(value) else value for name, value in outputs.items()}
-
-    def order_by_index(tensors: dict[str, Any]) -> list[Any]:
-        indexes = {name.rpartition("_")[2]: tensor for name, tensor in tensors.items()}
-        if len(tensors) == 1:
-            return list(tensors.values())
-        if set(indexes) != {str(index) for index in range(len(tensors))}:
-            raise ValueError(f"the request has the inputs {list(tensors)}; expected {names}, or input_0, input_1, ...")
-        return [indexes[str(index)] for index in range(len(tensors))]
-
-    inputs = [describe_tensor(argument.name, "FP32") for argument in arguments if not argument.has_default_value()]
-    return LoadedModel(predict, create_metadata("torchscript", inputs, []))
-
-
-def describe_mlflow_schema(schema: Any, default_name: str) -> Metadata:
-    if schema is None:
-        return []
-    if schema.is_tensor_spec():
-        return [describe_tensor(entry.name or default_name, entry.type, entry.shape) for entry in schema.inputs]
-    try:
-        return [describe_tensor(entry.name or default_name, entry.type.to_numpy(), [-1]) for entry in schema.inputs]
-    except (AttributeError, TypeError):
-        # The column holds objects, arrays or times.
-        return []
+    return torchscript.load_model(file)
 
 
 def load_mlflow(descriptor_file: Path) -> LoadedModel:
     # A worker sends nothing to a network.
     os.environ["MLFLOW_DISABLE_TELEMETRY"] = "true"
-    import mlflow.pyfunc
-    import pandas
+    from modelpool import mlflow_models
 
-    model = mlflow.pyfunc.load_model(str(descriptor_file.parent))
-    schema = model.metadata.get_input_schema()
-    named = schema is not None and schema.has_input_names()
-    parameter_names = [parameter.name for parameter in model.metadata.get_params_schema() or []]
-
-    def convert_inputs(inputs: Tensors) -> Any:
-        if named and not schema.is_tensor_spec():
-            given_names = [entry.name for entry in schema.inputs if entry.required or entry.name in inputs]
-            return create_features(inputs, given_names, None)
-        if named or len(inputs) > 1:
-            return {name: decode_text(array) for name, array in inputs.items()}
-        array = select_single_input(inputs)
-        if schema is not None and schema.is_tensor_spec() and array.dtype.kind == "f":
-            return array.astype(schema.inputs[0].type) if schema.inputs[0].type.kind == "f" else array
-        return array if schema is None or schema.is_tensor_spec() else pandas.DataFrame(array)
-
-    def predict(inputs: Tensors, context: Context) -> dict[str, Any]:
-        parameters = {name: context.parameters[name] for name in parameter_names if name in context.parameters}
-        try:
-            result = model.predict(convert_inputs(inputs), params=parameters or None)
-        except mlflow.MlflowException as error:
-            if error.error_code == "INVALID_PARAMETER_VALUE" or "enforce schema" in error.message:
-                raise ValueError(error.message.rpartition("Error: ")[2]) from error
-            raise
-        if isinstance(result, pandas.DataFrame):
-            return {str(name): result[name].to_numpy() for name in result.columns}
-        return name_outputs(result, "predict")
-
-    inputs = describe_mlflow_schema(schema, "input")
-    output_schema = model.metadata.get_output_schema()
-    outputs = describe_mlflow_schema(output_schema, "predict") if output_schema and len(output_schema) == 1 else []
-    return LoadedModel(
-        predict, create_metadata("mlflow", inputs, [] if output_schema and output_schema.has_input_names() else outputs)
-    )
+    return mlflow_models.load_model(descriptor_file)
 
 
 def load_triton(configuration_file: Path) -> LoadedModel:

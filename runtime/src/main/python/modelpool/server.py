@@ -88,7 +88,9 @@ def serve_requests(connection: socket.socket, model: LoadedModel, forked: bool) 
             elif frame.kind == context.REQUEST:
                 channel.send_frame(frame.request_number, *run_request(channel, model, frame))
             else:
-                raise RuntimeError(f"a frame for request {frame.request_number} has kind {frame.kind}; expected a request")
+                raise RuntimeError(
+                    f"a frame for request {frame.request_number} has kind {frame.kind}; expected a request"
+                )
             del frame
 
 

@@ -144,8 +144,10 @@ final class BatchContext {
                 int headerBytes = ModelProtocol.PREFIX_BYTES + ModelProtocol.CHILD_RESULT_HEADER_BYTES;
                 socket.receiveAtLeast(buffer.address, headerBytes, headerBytes);
                 long batchNumber = buffer.bytes.getLong(ModelProtocol.PREFIX_BYTES);
-                if (buffer.bytes.get(Integer.BYTES) != ModelProtocol.CHILD_RESULT || batchNumber != getChannel().getBatchNumber()) {
-                    throw new IllegalStateException("a frame is not the result of a call of batch " + getChannel().getBatchNumber());
+                if (buffer.bytes.get(Integer.BYTES) != ModelProtocol.CHILD_RESULT
+                        || batchNumber != getChannel().getBatchNumber()) {
+                    throw new IllegalStateException("a frame is not the result of a call of batch "
+                            + getChannel().getBatchNumber());
                 }
                 int failureBytes = buffer.bytes.getInt(headerBytes - Integer.BYTES);
                 int remainingBytes = buffer.bytes.getInt(0) - ModelProtocol.CHILD_RESULT_HEADER_BYTES - failureBytes;

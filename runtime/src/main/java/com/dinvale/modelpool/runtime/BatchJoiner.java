@@ -66,9 +66,7 @@ final class BatchJoiner {
         long rowCount = TensorRows.countRows(member.getRequest().tensors());
         member.runAlone(model, control, (outputs, parameters) -> {
             boolean joinable = rowCount > 0 && TensorRows.countRows(outputs) == rowCount && parameters.length == 0;
-            recordResultLayout(
-                    requestLayout,
-                    joinable ? encodeResultLayout(outputs) : UNJOINABLE);
+            recordResultLayout(requestLayout, joinable ? encodeResultLayout(outputs) : UNJOINABLE);
             member.writeOutputs(outputs, parameters);
         });
     }

@@ -125,8 +125,10 @@ final class BatchMember implements Model.OutputSink {
         String shortened = ErrorMessages.abbreviateMessage(message, ModelChannel.MAX_TEXT_LENGTH);
         error = switch (next) {
             case OutputsTooLargeException _, DependencyFailedException _ -> next;
-            case InvalidInputException _ when shortened.length() < message.length() -> new InvalidInputException(shortened);
-            case OperationFailedException _ when shortened.length() < message.length() -> new OperationFailedException(shortened);
+            case InvalidInputException _
+            when shortened.length() < message.length() -> new InvalidInputException(shortened);
+            case OperationFailedException _
+            when shortened.length() < message.length() -> new OperationFailedException(shortened);
             default -> next;
         };
     }

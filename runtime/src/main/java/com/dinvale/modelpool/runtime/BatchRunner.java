@@ -57,7 +57,9 @@ final class BatchRunner {
     private void runOnce(List<BatchMember> members, boolean joins, RequestControl control) {
         List<BatchMember> valid = new ArrayList<>(members.size());
         for (int index = 0; index < members.size(); index++) {
-            if (members.get(index).decodeRequest(model.getSignature(), model.checksOwnInputs(), classifier, joins && members.size() > 1)) {
+            if (members.get(index)
+                    .decodeRequest(
+                            model.getSignature(), model.checksOwnInputs(), classifier, joins && members.size() > 1)) {
                 valid.add(members.get(index));
             }
         }

@@ -49,7 +49,8 @@ final class DeclaredOutputs {
             return output;
         }
         long[] shape = hasShape ? actual : fitShape(actual, entry);
-        if (shape == null || (!hasDataType && (output.getDataType() == DataType.BYTES || entry.dataType() == DataType.BYTES))) {
+        if (shape == null
+                || (!hasDataType && (output.getDataType() == DataType.BYTES || entry.dataType() == DataType.BYTES))) {
             throw new OperationFailedException("output '" + entry.name() + "' has datatype " + output.getDataType()
                     + " and shape " + Arrays.toString(actual) + ", but the model declares " + entry.dataType()
                     + (entry.shape().isEmpty() ? "" : " and " + entry.shape()));
@@ -94,7 +95,11 @@ final class DeclaredOutputs {
         for (int index = 0; index < elementCount; index++) {
             boolean fits = NumericElements.isFloatingPoint(source)
                     ? writeNumber(NumericElements.readDouble(source, data, index), target, converted)
-                    : writeInteger(NumericElements.readLong(source, data, index), source == DataType.UINT64, target, converted);
+                    : writeInteger(
+                            NumericElements.readLong(source, data, index),
+                            source == DataType.UINT64,
+                            target,
+                            converted);
             if (!fits) {
                 throw new OperationFailedException("output '" + output.getName() + "' has datatype " + source
                         + ", and its element " + index + " does not fit the declared datatype " + target);

@@ -22,9 +22,14 @@ final class PythonCommand {
             "modelpool/__init__.py",
             "modelpool/categories.py",
             "modelpool/context.py",
+            "modelpool/estimators.py",
             "modelpool/formats.py",
+            "modelpool/lightgbm_categories.py",
+            "modelpool/mlflow_models.py",
             "modelpool/server.py",
+            "modelpool/tables.py",
             "modelpool/tensors.py",
+            "modelpool/torchscript.py",
             "modelpool/triton.py");
 
     private PythonCommand() {}

@@ -70,7 +70,9 @@ final class PythonInterpreter implements BatchContext.ResultSink, AutoCloseable 
     /** Its buffers are valid until the next call of the interpreter. */
     record Frame(int kind, ByteBuffer encodedText, ByteBuffer payload) {
         String decodeText() {
-            return encodedText.hasRemaining() ? UTF_8.decode(encodedText.duplicate()).toString() : "";
+            return encodedText.hasRemaining()
+                    ? UTF_8.decode(encodedText.duplicate()).toString()
+                    : "";
         }
     }
 

@@ -40,7 +40,9 @@ final class PythonMessages {
     /** Returns the records of a response's parameters. */
     static byte[] decodeParameters(String text) {
         try {
-            return text.isEmpty() ? ParameterRecords.NONE : readParameters(new JsonReader(new StringReader(text)), false);
+            return text.isEmpty()
+                    ? ParameterRecords.NONE
+                    : readParameters(new JsonReader(new StringReader(text)), false);
         } catch (IOException | InvalidInputException e) {
             throw new OperationFailedException(
                     "the response's parameters are invalid: "
@@ -56,8 +58,16 @@ final class PythonMessages {
         byte[] records = ParameterRecords.encodeParameters(values.entrySet().stream()
                 .map(entry -> new Parameter(Parameter.Scope.MESSAGE, "", entry.getKey(), entry.getValue()))
                 .toList());
-        byte[] idRecord = ParameterRecords.encodeRequestId(keepsRequestId && requestId instanceof String id ? id : "");
-        return ByteBuffer.allocate(records.length + idRecord.length).put(records).put(idRecord).array();
+        String id = keepsRequestId && requestId instanceof String text ? text : "";
+        // A record has a 2-byte size, and a character takes up to 3 bytes.
+        if (id.length() >= ParameterRecords.MAX_BYTES / 4) {
+            throw ParameterRecords.createSizeError();
+        }
+        byte[] idRecord = ParameterRecords.encodeRequestId(id);
+        return ByteBuffer.allocate(records.length + idRecord.length)
+                .put(records)
+                .put(idRecord)
+                .array();
     }
 
     /**

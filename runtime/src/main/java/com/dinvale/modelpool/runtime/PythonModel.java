@@ -68,7 +68,8 @@ final class PythonModel implements Model {
         interpreters = new PythonInterpreters(program, ProgramCommand.getSocket(request), request.slotCount());
         signature = InferenceMessages.parseSignature(interpreters.getMetadata());
         checked = interpreters.getMetadata().get("checked").getAsBoolean();
-        declaredOutputs = new DeclaredOutputs(interpreters.getMetadata().has("declares_outputs") ? signature.outputs() : List.of());
+        declaredOutputs = new DeclaredOutputs(
+                interpreters.getMetadata().has("declares_outputs") ? signature.outputs() : List.of());
         program.bindNewThreads();
     }
 
@@ -132,7 +133,8 @@ final class PythonModel implements Model {
             sink.writeOutputs(List.of(), ParameterRecords.NONE);
             return;
         }
-        SingleExchange exchange = new SingleExchange(createRequest(request, control.getContext().getStopNanos(), control));
+        SingleExchange exchange =
+                new SingleExchange(createRequest(request, control.getContext().getStopNanos(), control));
         runExchange(exchange, exchange.getFrameBytes(), control, sink);
     }
 
@@ -279,7 +281,8 @@ final class PythonModel implements Model {
     void writeOutcome(PythonInterpreter.Frame frame, OutputSink sink) {
         switch (frame.kind()) {
             case PythonInterpreter.RESULT ->
-                declaredOutputs.writeOutputs(decodeOutputs(frame), PythonMessages.decodeParameters(frame.decodeText()), sink);
+                declaredOutputs.writeOutputs(
+                        decodeOutputs(frame), PythonMessages.decodeParameters(frame.decodeText()), sink);
             case PythonInterpreter.INVALID_INPUT -> throw new InvalidInputException(frame.decodeText());
             case PythonInterpreter.DEPENDENCY_FAILED -> throw new DependencyFailedException(frame.decodeText());
             case PythonInterpreter.OUT_OF_MEMORY -> throw new OutOfMemoryError();

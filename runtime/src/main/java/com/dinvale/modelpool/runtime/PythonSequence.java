@@ -23,7 +23,11 @@ final class PythonSequence implements PythonModel.Exchange, Model.OutputSink {
     private boolean needed = true;
 
     /** {@code requests} are those of the first of {@code members}, of which the very first has been started. */
-    PythonSequence(PythonModel model, List<BatchMember> members, List<PythonInterpreter.Request> requests, RequestControl control) {
+    PythonSequence(
+            PythonModel model,
+            List<BatchMember> members,
+            List<PythonInterpreter.Request> requests,
+            RequestControl control) {
         this.model = model;
         this.members = members;
         this.requests = requests;

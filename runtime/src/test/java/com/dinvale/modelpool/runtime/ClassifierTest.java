@@ -65,9 +65,11 @@ class ClassifierTest {
         ByteBuffer data = ByteBuffer.allocate(24).order(ByteOrder.LITTLE_ENDIAN);
         data.asLongBuffer().put(new long[] {1L << 53, (1L << 53) + 1, -1});
 
-        assertThat(listTexts(classify(Classifier.WITHOUT_LABELS, new Tensor("y", DataType.INT64, new long[] {3}, data), 3)))
+        assertThat(listTexts(
+                        classify(Classifier.WITHOUT_LABELS, new Tensor("y", DataType.INT64, new long[] {3}, data), 3)))
                 .containsExactly("9007199254740993:1", "9007199254740992:0", "-1:2");
-        assertThat(listTexts(classify(Classifier.WITHOUT_LABELS, new Tensor("y", DataType.UINT64, new long[] {3}, data), 2)))
+        assertThat(listTexts(
+                        classify(Classifier.WITHOUT_LABELS, new Tensor("y", DataType.UINT64, new long[] {3}, data), 2)))
                 .containsExactly("18446744073709551615:2", "9007199254740993:1");
     }
 

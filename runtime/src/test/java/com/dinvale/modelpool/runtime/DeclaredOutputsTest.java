@@ -17,11 +17,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DeclaredOutputsTest {
-    private static String convertOutput(Tensor output, DataType type, List<Long> shape, Function<Tensor, String> formatter) {
+    private static String convertOutput(
+            Tensor output, DataType type, List<Long> shape, Function<Tensor, String> formatter) {
         List<String> texts = new ArrayList<>();
         try {
             new DeclaredOutputs(List.of(new Signature.Entry("y", type, shape, true)))
-                    .writeOutputs(List.of(output), ParameterRecords.NONE, (outputs, _) -> texts.add(formatter.apply(outputs.getFirst())));
+                    .writeOutputs(
+                            List.of(output),
+                            ParameterRecords.NONE,
+                            (outputs, _) -> texts.add(formatter.apply(outputs.getFirst())));
         } catch (OperationFailedException e) {
             return "error";
         }
@@ -29,7 +33,10 @@ class DeclaredOutputsTest {
     }
 
     private static long[] parseShape(String text) {
-        return Arrays.stream(text.split("[^-0-9]+")).filter(size -> !size.isEmpty()).mapToLong(Long::parseLong).toArray();
+        return Arrays.stream(text.split("[^-0-9]+"))
+                .filter(size -> !size.isEmpty())
+                .mapToLong(Long::parseLong)
+                .toArray();
     }
 
     @ParameterizedTest
@@ -58,9 +65,16 @@ class DeclaredOutputsTest {
             """)
     void onlyFloatingPointValuesAreRounded(DataType source, String value, DataType target, String expected) {
         ByteBuffer data = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        data.putLong(0, source == DataType.FP64 ? Double.doubleToLongBits(Double.parseDouble(value)) : new BigInteger(value).longValue());
+        data.putLong(
+                0,
+                source == DataType.FP64
+                        ? Double.doubleToLongBits(Double.parseDouble(value))
+                        : new BigInteger(value).longValue());
 
-        String actual = convertOutput(new Tensor("y", source, new long[] {1}, data), target, List.of(-1L),
+        String actual = convertOutput(
+                new Tensor("y", source, new long[] {1}, data),
+                target,
+                List.of(-1L),
                 tensor -> NumericElements.isFloatingPoint(target)
                         ? Double.toString(NumericElements.readDouble(target, tensor.getData(), 0))
                         : NumericElements.formatInteger(target, NumericElements.readLong(target, tensor.getData(), 0)));
@@ -86,7 +100,11 @@ class DeclaredOutputsTest {
         long[] shape = parseShape(actual);
         Tensor output = new Tensor("y", DataType.INT8, shape, ByteBuffer.allocate(Tensor.countElements("y", shape)));
 
-        assertThat(convertOutput(output, DataType.INT8, Arrays.stream(parseShape(declared)).boxed().toList(), tensor -> Arrays.toString(tensor.getShape())))
+        assertThat(convertOutput(
+                        output,
+                        DataType.INT8,
+                        Arrays.stream(parseShape(declared)).boxed().toList(),
+                        tensor -> Arrays.toString(tensor.getShape())))
                 .isEqualTo(expected);
     }
 }

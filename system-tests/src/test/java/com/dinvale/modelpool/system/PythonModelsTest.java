@@ -18,6 +18,10 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class PythonModelsTest {
     private static final String UNPRIVILEGED_ID = "65534";
+    private static final Path SCRIPTS = TestCluster.CHECKOUT.resolve("system-tests/src/test/python");
+
+    /** Each seed uses other wrappers, of which there are seven. */
+    private static final int SEED_COUNT = 7;
 
     private static String runCommand(List<String> prefix, Object... arguments) {
         return CommandResult.runCommand(
@@ -26,18 +30,30 @@ class PythonModelsTest {
                 .requireSuccess();
     }
 
-    @Test
-    void eachFormatGivesItsLibrarysAnswersToAnUnprivilegedCluster(@TempDir Path directory) throws IOException {
+    /** An installation that is still under way holds the lock that this waits for. */
+    private static String runScript(String name, Object... arguments) {
         String prefix = System.getenv("MODELPOOL_TEST_PYTHON_PREFIX");
         assumeTrue(prefix != null, "needs MODELPOOL_TEST_PYTHON_PREFIX");
-        Path scripts = TestCluster.CHECKOUT.resolve("system-tests/src/test/python");
+        return runCommand(
+                List.of(
+                        "flock",
+                        "--shared",
+                        prefix + ".lock",
+                        prefix + "/bin/python",
+                        SCRIPTS.resolve(name).toString()),
+                arguments);
+    }
+
+    @Test
+    void adapterGivesTheLibrariesAnswersForGeneratedModels(@TempDir Path directory) {
+        assertThat(runScript("compare_adapter.py", directory, SEED_COUNT)).contains("\n0 answers differ");
+    }
+
+    @Test
+    void eachFormatGivesItsLibrarysAnswersToAnUnprivilegedCluster(@TempDir Path directory) throws IOException {
         Path models = Files.createDirectory(directory.resolve("models"));
-        // An installation that is still under way holds this lock.
-        runCommand(
-                List.of("flock", "--shared", prefix + ".lock"),
-                prefix + "/bin/python",
-                scripts.resolve("build_python_models.py"),
-                models);
+        runScript("build_python_models.py", models);
+        String prefix = System.getenv("MODELPOOL_TEST_PYTHON_PREFIX");
         // The checkout may be in a directory that only its owner can enter.
         Path home = Files.createDirectory(directory.resolve("installation"));
         for (String name : List.of("BUILD", "COMMIT", "bin", "conf", "lib")) {
@@ -74,7 +90,7 @@ class PythonModelsTest {
             String output = runCommand(
                     List.of(
                             "python3",
-                            scripts.resolve("check_python_models.py").toString(),
+                            SCRIPTS.resolve("check_python_models.py").toString(),
                             models.toString(),
                             cluster.toString()),
                     modelpool.toArray());

@@ -347,7 +347,8 @@ class PythonRuntimeTest extends ProgramFixture {
     /** The worker receives all requests before the first has ended. */
     private List<Reply> sendBurst(int requestCount, Tensor... inputs) {
         List<CompletableFuture<Reply>> replies = new ArrayList<>();
-        worker.runOnLoop(_ -> IntStream.range(0, requestCount).forEach(_ -> replies.add(worker.sendRequest("model", inputs))));
+        worker.runOnLoop(
+                _ -> IntStream.range(0, requestCount).forEach(_ -> replies.add(worker.sendRequest("model", inputs))));
         return replies.stream().map(CompletableFuture::join).toList();
     }
 
@@ -396,9 +397,13 @@ class PythonRuntimeTest extends ProgramFixture {
         worker.loadModel(createClass("pass").setMemoryBytes(1 << 30));
         String code = "text = len(context.infer_all([('child', {}, '', {'p': 'x' * 60_000})] * 16))";
 
-        List<CompletableFuture<Reply>> replies = IntStream.range(0, 24).mapToObj(_ -> sendCommand(code)).toList();
+        List<CompletableFuture<Reply>> replies =
+                IntStream.range(0, 24).mapToObj(_ -> sendCommand(code)).toList();
 
-        IntStream.range(0, 24 * 16).mapToObj(_ -> takeChildCall()).toList().forEach(call -> worker.answerChildCall(call, ""));
+        IntStream.range(0, 24 * 16)
+                .mapToObj(_ -> takeChildCall())
+                .toList()
+                .forEach(call -> worker.answerChildCall(call, ""));
         assertThat(replies).map(reply -> readText(reply.join())).containsOnly("16");
     }
 

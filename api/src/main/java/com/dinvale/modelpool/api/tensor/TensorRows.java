@@ -46,7 +46,8 @@ public final class TensorRows {
         int[] byteCounts = new int[first.size()];
         for (List<Tensor> request : requests) {
             for (int index = 0; index < byteCounts.length; index++) {
-                byteCounts[index] = Math.addExact(byteCounts[index], request.get(index).getByteCount());
+                byteCounts[index] =
+                        Math.addExact(byteCounts[index], request.get(index).getByteCount());
             }
         }
         ByteBuffer[] contents = new ByteBuffer[byteCounts.length];

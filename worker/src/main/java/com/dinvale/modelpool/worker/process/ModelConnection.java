@@ -266,7 +266,8 @@ final class ModelConnection implements EpollIoHandle {
             Cost cost = new Cost(input.getLong(), input.getLong());
             long answeredNumber = input.getLong();
             if (answeredNumber != batchNumber) {
-                throw new IllegalStateException("a frame answers batch " + answeredNumber + "; expected " + batchNumber);
+                throw new IllegalStateException(
+                        "a frame answers batch " + answeredNumber + "; expected " + batchNumber);
             }
             if (bodyBytes < 0 || bodyBytes > ModelProtocol.MAX_BODY_BYTES) {
                 throw new IllegalStateException(

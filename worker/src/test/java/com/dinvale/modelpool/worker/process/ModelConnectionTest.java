@@ -144,7 +144,8 @@ class ModelConnectionTest implements ModelConnection.Listener {
             return 0;
         });
 
-        peer.write(encodeFrame(ModelProtocol.RESULT, new byte[] {1}).putLong(ModelProtocol.REPLY_PREFIX_BYTES - Long.BYTES, 1));
+        peer.write(encodeFrame(ModelProtocol.RESULT, new byte[] {1})
+                .putLong(ModelProtocol.REPLY_PREFIX_BYTES - Long.BYTES, 1));
         peer.write(encodeFrame(ModelProtocol.RESULT, new byte[] {2}));
 
         assertThat(bodyCountAtDisconnection.join()).isEqualTo(1);

@@ -1,0 +1,77 @@
+"""Finds out which columns a fitted model takes, also if it wraps other models."""
+
+from __future__ import annotations
+
+import gc
+import sys
+import types
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from modelpool.categories import Categories, needs_fp64, read_xgboost_categories
+from modelpool.lightgbm_categories import read_lightgbm_categories
+
+# These lead from a model to the whole interpreter.
+CODE_TYPES = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType, types.FrameType)
+
+
+class ModelParts(NamedTuple):
+    """What the objects within a model have recorded of their training data."""
+
+    categories: list[Categories]
+    name_lists: list[list[str]]
+    needs_fp64: bool
+
+    def order_names(self, names: Sequence[str]) -> list[str]:
+        """Returns `names` in the order in which a part of the model has seen them, or else unchanged."""
+        name_set = set(names)
+        ordered_lists = ([name for name in each if name in name_set] for each in self.name_lists)
+        return next((each for each in ordered_lists if len(each) == len(names)), list(names))
+
+
+def is_instance(value: Any, module_name: str, class_name: str) -> bool:
+    """Imports nothing."""
+    return module_name in sys.modules and issubclass(type(value), getattr(sys.modules[module_name], class_name))
+
+
+def list_objects(model: Any) -> list[Any]:
+    """Returns `model` and the containers and objects that it refers to, the nearest first."""
+    objects, known_ids = [model], {id(model)}
+    for parent in objects:
+        for child in gc.get_referents(parent):
+            if gc.is_tracked(child) and id(child) not in known_ids and not issubclass(type(child), CODE_TYPES):
+                known_ids.add(id(child))
+                objects.append(child)
+    return objects
+
+
+def inspect_model(model: Any) -> ModelParts:
+    categories, name_lists, has_wide_encoder = [], [], False
+    for part in list_objects(model):
+        if is_instance(part, "xgboost", "Booster"):
+            categories.append(read_xgboost_categories(part))
+            name_lists.append(part.feature_names or [])
+        elif is_instance(part, "lightgbm", "Booster"):
+            categories.append(read_lightgbm_categories(part))
+            name_lists.append(part.feature_name())
+        elif is_instance(part, "sklearn.base", "BaseEstimator"):
+            name_lists.append(list(vars(part).get("feature_names_in_", [])))
+            if type(part).__module__.startswith("sklearn."):
+                has_wide_encoder |= any(needs_fp64(values.tolist()) for values in vars(part).get("categories_", []))
+    is_wide = has_wide_encoder or any(each.needs_fp64 for each in categories)
+    # The boosters of a cross-validation have the same columns.
+    distinct = {
+        repr((each.feature_names, [values.values for values in each.lists])): each for each in categories if each.lists
+    }
+    return ModelParts(list(distinct.values()), [names for names in name_lists if names], is_wide)
+
+
+def get_column_names(model: Any) -> list[str]:
+    """Returns the columns of the data frame on which `model` was fitted, or none if it does not record them."""
+    if is_instance(model, "xgboost", "Booster"):
+        return list(model.feature_names or [])
+    if is_instance(model, "lightgbm", "Booster"):
+        return list(model.feature_name()) if model.pandas_categorical is not None else []
+    if is_instance(model, "lightgbm", "LGBMModel") and not hasattr(model, "feature_names_in_"):
+        return get_column_names(model.booster_)
+    return [str(name) for name in getattr(model, "feature_names_in_", [])]
