@@ -359,15 +359,18 @@ class PythonRuntimeTest extends ProgramFixture {
         long pid = Long.parseLong(runCommand("text = os.getpid()"));
         CompletableFuture<Reply> interrupted = sendCommand("""
                 import signal
-                signal.signal(signal.SIGTERM, lambda *_: 1 / 0)
+                signal.signal(signal.SIGTERM, lambda *_: (signal.signal(signal.SIGTERM, lambda *_: None), 1 / 0))
                 try: context.infer('child', {'x': [1]})
                 except ZeroDivisionError: open(os.environ['HOME'] + '/interrupted', 'w').close()
                 text = context.infer('child', {'x': [2]})['x'][0]
                 """);
         Reply abandoned = takeChildCall();
 
-        ProcessHandle.of(pid).orElseThrow().destroy();
-        waitUntil("the signal's handler to run", () -> Files.exists(home.resolve("interrupted")));
+        // Python misses a signal that arrives just before it blocks.
+        waitUntil("the signal's handler to run", () -> {
+            ProcessHandle.of(pid).orElseThrow().destroy();
+            return Files.exists(home.resolve("interrupted"));
+        });
         worker.answerChildCall(abandoned, "");
         worker.answerChildCall(takeChildCall(), "");
 
