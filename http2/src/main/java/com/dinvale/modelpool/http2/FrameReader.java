@@ -13,6 +13,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.util.ReferenceCountUtil;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,12 @@ final class FrameReader {
     private static final int MIN_FIRST_DATA_BYTES = 1024;
 
     private static final int PRIORITY_BYTES = 5;
+
+    /** A header block above the usual limit must still pass the decoder, so that only its own stream is refused. */
+    private static final int MAX_OVERSIZED_BLOCK_BYTES = 256 << 10;
+
+    /** For the incomplete oversized blocks of all connections of the process, which share its direct memory. */
+    private static final Semaphore OVERSIZED_BLOCK_PERMITS = new Semaphore(32);
 
     /** The buffers are valid only during the call. */
     interface Listener {
@@ -48,6 +55,7 @@ final class FrameReader {
     /** The fragments of a header block that awaits a CONTINUATION frame. */
     private @Nullable ByteBuf partialBlock;
 
+    private boolean holdsBlockPermit;
     private boolean settingsRead;
     private boolean stopped;
 
@@ -70,6 +78,14 @@ final class FrameReader {
         ReferenceCountUtil.release(partialBlock);
         partialFrame = null;
         partialBlock = null;
+        releaseBlockPermit();
+    }
+
+    private void releaseBlockPermit() {
+        if (holdsBlockPermit) {
+            holdsBlockPermit = false;
+            OVERSIZED_BLOCK_PERMITS.release();
+        }
     }
 
     void readInput(ByteBuf input) throws Http2Exception {
@@ -203,11 +219,19 @@ final class FrameReader {
 
     private void readHeaderFragment(ByteBuf fragment, int flags) throws Http2Exception {
         ByteBuf block = partialBlock;
-        if (fragment.readableBytes() + (block == null ? 0 : block.readableBytes()) > maxHeaderBlockBytes) {
-            throw connectionError(PROTOCOL_ERROR, "a header block exceeds %d bytes", maxHeaderBlockBytes);
+        int blockBytes = fragment.readableBytes() + (block == null ? 0 : block.readableBytes());
+        boolean last = (flags & Http2Flags.END_HEADERS) != 0;
+        if (!last && blockBytes > maxHeaderBlockBytes && !holdsBlockPermit) {
+            holdsBlockPermit = OVERSIZED_BLOCK_PERMITS.tryAcquire();
         }
-        if ((flags & Http2Flags.END_HEADERS) == 0) {
-            partialBlock = block == null ? ByteBufAllocator.DEFAULT.ioBuffer(0, maxHeaderBlockBytes) : block;
+        int limitBytes = last || holdsBlockPermit
+                ? Math.max(maxHeaderBlockBytes, MAX_OVERSIZED_BLOCK_BYTES)
+                : maxHeaderBlockBytes;
+        if (blockBytes > limitBytes) {
+            throw connectionError(PROTOCOL_ERROR, "a header block exceeds %d bytes", limitBytes);
+        }
+        if (!last) {
+            partialBlock = block == null ? ByteBufAllocator.DEFAULT.ioBuffer(0) : block;
             partialBlock.writeBytes(fragment);
         } else if (block == null) {
             listener.readHeaderBlock(streamId, fragment, endOfStream);
@@ -217,6 +241,7 @@ final class FrameReader {
                 listener.readHeaderBlock(streamId, block.writeBytes(fragment), endOfStream);
             } finally {
                 block.release();
+                releaseBlockPermit();
             }
         }
     }

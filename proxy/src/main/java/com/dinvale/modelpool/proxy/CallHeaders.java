@@ -28,6 +28,10 @@ final class CallHeaders {
     private static final Pattern REST_INFER_PATH =
             Pattern.compile("/v2/models/([^/?]+)(?:/versions/[^/?]*)?/infer/?(?:\\?.*)?");
 
+    private static final Pattern DESCRIPTION_PATH =
+            Pattern.compile("/inference[.]GRPCInferenceService/Model(?:Metadata|Config)"
+                    + "|/v2/models/[^/?]+(?:/versions/[^/?]*)?(?:/config)?/?(?:\\?.*)?");
+
     /** What HTTP/2 counts for each header beside its text. */
     private static final int HEADER_OVERHEAD_BYTES = 32;
 
@@ -91,6 +95,13 @@ final class CallHeaders {
         }
         Matcher matcher = REST_INFER_PATH.matcher(path);
         return matcher.matches() ? URLDecoder.decode(matcher.group(1), UTF_8) : "";
+    }
+
+    /** Whether the call asks for a model's tensors, for which a gateway may have to wait until a replica has loaded. */
+    boolean awaitsLoad() {
+        return !grpcInference
+                && restModelName.isEmpty()
+                && DESCRIPTION_PATH.matcher(path).matches();
     }
 
     boolean hasBearerKey() {

@@ -1,8 +1,8 @@
 package com.dinvale.modelpool.proxy;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.client.routing.GatewayResponse;
-import com.dinvale.modelpool.client.routing.WireHeaders;
 import com.dinvale.modelpool.http2.Http2Endpoint;
 import com.dinvale.modelpool.transport.ArrivalTimes;
 import com.dinvale.modelpool.transport.http.Http1ServerConnection;
@@ -14,10 +14,11 @@ import com.dinvale.modelpool.transport.http.HttpService;
 import com.dinvale.modelpool.transport.http.InferenceStream;
 import com.dinvale.modelpool.transport.http.ServerConnection;
 import com.dinvale.modelpool.transport.http.ServerExchange;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,8 +42,13 @@ final class CallerChannel implements HttpService {
     /** A connection with calls of both shards stays with the critical one. */
     private static final long CRITICAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Bounds the heap of an idle connection. */
+    /** Bounds the heap of an idle connection, and that of its only stream, which needs no reservation up to this size. */
     private static final int MAX_KEPT_HEADER_BYTES = 768;
+
+    /** Each kind of stream has the share of one model in the {@link RequestHeapBudget}, under a name that no model can have. */
+    private static final String INFERENCE_STREAM_ACCOUNT = "(inference streams)";
+
+    private static final String METADATA_STREAM_ACCOUNT = "(metadata streams)";
 
     final ProxyContext context;
     final Channel channel;
@@ -77,24 +83,61 @@ final class CallerChannel implements HttpService {
         }
         Http2ServerConnection http2 = stream.getConnection();
         if (http2.getStreamCount() > GUARANTEED_STREAMS && http2.countServerStreams() > MAX_TOTAL_STREAMS) {
-            stream.refuseStream();
+            refuseStream(stream, headers);
+            stream.closeIfReplied();
             return;
         }
-        if (headers.grpc && headers.path.equals(InferenceStream.PATH)) {
-            Http2Headers fields =
-                    new DefaultHttp2Headers(false).add(headers.source).path(CallHeaders.GRPC_INFER_PATH);
-            fields.remove(WireHeaders.TIMEOUT);
-            CallHeaders callHeaders = new CallHeaders(fields, null);
-            InferenceStream.startStream(
-                    stream, message -> new OpenRequest(this, message).start(callHeaders), http2::needsIdleConnection);
+        boolean inferenceStream = headers.grpc && headers.path.equals(InferenceStream.PATH);
+        // A single call refuses invalid headers at once.
+        boolean single = headers.grpcInference
+                || !headers.grpc
+                || (inferenceStream && RelayedCall.checkHeaders(context, headers) != null);
+        boolean reserves = !single && (http2.getStreamCount() > 1 || headers.headerBytes > MAX_KEPT_HEADER_BYTES);
+        if (reserves && !reserveStreamHeap(stream, headers, inferenceStream)) {
             return;
         }
-        boolean single = headers.grpcInference || !headers.grpc;
+        if (inferenceStream && !single) {
+            CallerStream.startStream(this, stream, headers, reserves);
+            return;
+        }
         OpenRequest request = single ? new OpenRequest(this, stream) : new MessageStream(this, stream, headers);
         request.start(headers);
         if (http2.needsIdleConnection()) {
             request.failForShutdown();
         }
+    }
+
+    /**
+     * Reserves the heap of a stream that keeps its {@code headers} between its messages, until it closes. Refuses the stream and
+     * returns false if that does not fit.
+     */
+    private boolean reserveStreamHeap(Http2Exchange stream, CallHeaders headers, boolean inferenceStream) {
+        RequestHeapBudget budget = context.heapBudget();
+        String account = inferenceStream ? INFERENCE_STREAM_ACCOUNT : METADATA_STREAM_ACCOUNT;
+        long heapBytes = RequestHeapBudget.estimateHeapBytes(headers);
+        if (budget.tryReserve(account, /* critical= */ false, heapBytes)) {
+            stream.setCloseTask(() -> budget.release(account, heapBytes));
+            return true;
+        }
+        if (inferenceStream) {
+            budget.streamRefusedNanos = System.nanoTime();
+        }
+        refuseStream(stream, headers);
+        return false;
+    }
+
+    /** The reply has no body, which could wait for a window. */
+    private void refuseStream(Http2Exchange stream, CallHeaders headers) {
+        GatewayResponse refusal = LocalReplies.encodeFailure(
+                context.router()
+                        .createFailure(
+                                Reason.NO_CAPACITY,
+                                headers.restModelName,
+                                "this proxy's limit on open streams is reached"),
+                headers.grpc);
+        refusal.body().release();
+        refusal.headers().remove(HttpHeaderNames.CONTENT_LENGTH);
+        stream.writeReply(refusal.headers(), Unpooled.EMPTY_BUFFER, null);
     }
 
     @SuppressWarnings("ReferenceEquality") // The connection passes the same object for a repeated header block.

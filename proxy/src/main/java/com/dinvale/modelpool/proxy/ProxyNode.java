@@ -109,8 +109,10 @@ public final class ProxyNode implements RunningNode {
                 router,
                 budget,
                 new RequestHeapBudget(REQUEST_HEAP_BYTES),
+                new ReplySpool(settings.bufferLimitBytes()),
                 new LocalEndpoints(router, settings.security(), () -> !draining, new ProxyMetrics(router, budget)),
                 !settings.allowAnonymous() && !listenAddress.getAddress().isLoopbackAddress(),
+                () -> draining,
                 new LongAdder(),
                 new AtomicInteger());
         router.awaitFirstConnection();

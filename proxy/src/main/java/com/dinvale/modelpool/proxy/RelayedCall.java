@@ -28,7 +28,11 @@ final class RelayedCall implements ReplyListener {
     /** A gateway's limit of 8 KiB, less space for the headers that the proxy adds or replaces. */
     private static final int MAX_HEADER_BYTES = 7680;
 
-    private static final int HEAP_PER_HEADER_BYTE = 4;
+    /** A call with larger headers needs its reservation before its body names its model. */
+    private static final int MAX_UNRESERVED_HEADER_BYTES = 1024;
+
+    /** A gateway ends the wait for a load at the model's deadline, which is at most one hour. */
+    private static final long LOAD_WAIT_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(61);
 
     private static final long FIRST_UPLOAD_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -69,23 +73,41 @@ final class RelayedCall implements ReplyListener {
             return;
         }
         uploading = true;
-        caller.watchUpload(this);
         if (!headers.restModelName.isEmpty()) {
             head.setModelName(headers.restModelName);
             selectShard();
         }
-        if (headers.error != null) {
-            refuseCall(Reason.BAD_REQUEST, headers.error);
-        } else if (headers.headerBytes > MAX_HEADER_BYTES) {
+        Failure invalid = checkHeaders(caller.context, headers);
+        if (invalid != null) {
             refuseCall(
-                    Reason.TOO_LARGE,
-                    431,
-                    "the headers have " + headers.headerBytes + " bytes; the limit is " + MAX_HEADER_BYTES);
-        } else if (caller.context.keysRequired() && !headers.hasBearerKey() && !headers.path.equals(GRPC_LIVE_PATH)) {
-            refuseCall(Reason.UNAUTHENTICATED, "this proxy needs a client key, as 'Authorization: Bearer KEY'");
-        } else if (reserveHeap()) {
-            checkBodySize(headers.announcedBytes);
+                    invalid,
+                    invalid.reason() == Reason.TOO_LARGE
+                            ? 431
+                            : invalid.reason().getHttpStatus());
+            return;
         }
+        // Stalled calls can fill the share of those without a name, so a new one may first read its name in this
+        // iteration.
+        boolean mayAwaitName = headers.grpcInference && headers.headerBytes <= MAX_UNRESERVED_HEADER_BYTES;
+        if ((mayAwaitName || reserveHeap()) && checkBodySize(headers.announcedBytes)) {
+            caller.watchUpload(this);
+        }
+    }
+
+    /** Returns null if a call with {@code headers} may be relayed. */
+    static @Nullable Failure checkHeaders(ProxyContext context, CallHeaders headers) {
+        if (headers.error != null) {
+            return Failure.createInvalid(Reason.BAD_REQUEST, headers.error);
+        }
+        if (headers.headerBytes > MAX_HEADER_BYTES) {
+            return Failure.createInvalid(
+                    Reason.TOO_LARGE,
+                    "the headers have " + headers.headerBytes + " bytes; the limit is " + MAX_HEADER_BYTES);
+        }
+        return context.keysRequired() && !headers.hasBearerKey() && !headers.path.equals(GRPC_LIVE_PATH)
+                ? Failure.createInvalid(
+                        Reason.UNAUTHENTICATED, "this proxy needs a client key, as 'Authorization: Bearer KEY'")
+                : null;
     }
 
     /** Ends the call and returns false if it does not fit. Until a gRPC body names its model, that may be critical. */
@@ -102,7 +124,7 @@ final class RelayedCall implements ReplyListener {
     }
 
     private long getHeapBytes() {
-        return RequestHeapBudget.REQUEST_BYTES + (long) HEAP_PER_HEADER_BYTE * headers.headerBytes;
+        return RequestHeapBudget.estimateHeapBytes(headers);
     }
 
     private void releaseHeap() {
@@ -161,6 +183,14 @@ final class RelayedCall implements ReplyListener {
         } else if (!headers.grpc && !head.modelName.isEmpty() && headers.hasJsonPart()) {
             head.readJson(received, headers.encoding);
         }
+        if (!head.modelName.equals(chargedModel)) {
+            selectShard();
+            if (!reserveHeap()) {
+                received.release();
+                return;
+            }
+        }
+        long timeoutNanos = Math.min(headers.timeoutNanos, head.timeoutNanos);
         GatewayRequest request = new GatewayRequest(
                 head.modelName,
                 headers.method,
@@ -168,13 +198,13 @@ final class RelayedCall implements ReplyListener {
                 headers.fields,
                 received,
                 arrivalNanos,
-                Math.min(headers.timeoutNanos, head.timeoutNanos));
+                headers.awaitsLoad() ? Math.min(timeoutNanos, LOAD_WAIT_TIMEOUT_NANOS) : timeoutNanos);
         cancelAction = router.startCall(request, this);
     }
 
     /** Refuses the call at its deadline. The body may yet name a shorter one, so the checks recur at growing intervals. */
     void checkUpload() {
-        if (!uploading) {
+        if (!uploading || (chargedModel == null && !reserveHeap())) {
             return;
         }
         long timeoutNanos = Math.min(
@@ -208,13 +238,12 @@ final class RelayedCall implements ReplyListener {
     }
 
     /** Ends a call that has not been relayed. */
-    private void refuseCall(Reason reason, int httpStatus, String detail) {
+    private void refuseCall(Failure failure, int httpStatus) {
         endUpload();
-        if (reason == Reason.NO_CAPACITY) {
+        if (failure.reason() == Reason.NO_CAPACITY) {
             refreshProfile();
         }
-        GatewayResponse response =
-                LocalReplies.encodeFailure(router.createFailure(reason, head.modelName, detail), headers.grpc);
+        GatewayResponse response = LocalReplies.encodeFailure(failure, headers.grpc);
         if (!headers.grpc) {
             response.headers().status(Integer.toString(httpStatus));
         }
@@ -222,7 +251,7 @@ final class RelayedCall implements ReplyListener {
     }
 
     void refuseCall(Reason reason, String detail) {
-        refuseCall(reason, reason.getHttpStatus(), detail);
+        refuseCall(router.createFailure(reason, head.modelName, detail), reason.getHttpStatus());
     }
 
     /** A call that an outdated deadline or priority refuses is never relayed, which is what refreshes those otherwise. */

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.proxy;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.IterativeGzipStream;
 import com.dinvale.modelpool.api.proto.inference.InferParameter;
 import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
 import com.dinvale.modelpool.client.routing.GatewayRequest;
@@ -20,7 +21,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -149,13 +149,14 @@ final class RequestHead {
     }
 
     private static InputStream openBody(ByteBuf body, @Nullable CharSequence encoding) throws IOException {
-        InputStream input = new ByteBufInputStream(body);
         if (!isCompressed(encoding)) {
-            return input;
+            return new ByteBufInputStream(body);
         }
+        // Any amount of compressed input can have an empty output.
+        InputStream input = new ByteBufInputStream(body, Math.min(body.readableBytes(), MAX_INFLATED_BYTES));
         try (InputStream inflated = AsciiString.contentEqualsIgnoreCase(encoding, "deflate")
                 ? new InflaterInputStream(input)
-                : new GZIPInputStream(input)) {
+                : new IterativeGzipStream(input, /* bufferBytes= */ 512)) {
             byte[] start = new byte[MAX_INFLATED_BYTES];
             // One read returns what the first compressed bytes hold, also if the rest has not arrived.
             return new ByteArrayInputStream(start, 0, Math.max(0, inflated.read(start)));

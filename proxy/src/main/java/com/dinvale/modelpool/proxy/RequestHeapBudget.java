@@ -11,12 +11,21 @@ final class RequestHeapBudget {
     /** The objects of a request and its attempts, without its headers. */
     static final int REQUEST_BYTES = 3 << 10;
 
+    private static final int HEAP_PER_HEADER_BYTE = 4;
+
     private final long limitBytes;
     private final Map<String, Long> bytesByModel = new HashMap<>();
     private long totalBytes;
 
+    /** When the headers of an inference stream last did not fit; 0 if they always have. */
+    volatile long streamRefusedNanos;
+
     RequestHeapBudget(long limitBytes) {
         this.limitBytes = limitBytes;
+    }
+
+    static long estimateHeapBytes(CallHeaders headers) {
+        return REQUEST_BYTES + (long) HEAP_PER_HEADER_BYTE * headers.headerBytes;
     }
 
     synchronized boolean tryReserve(String modelName, boolean critical, long byteCount) {

@@ -198,7 +198,12 @@ final class FakeGateway implements AutoCloseable {
                 headers.setInt("content-length", content.readableBytes());
             }
             context.write(new DefaultHttp2HeadersFrame(headers));
-            context.writeAndFlush(new DefaultHttp2DataFrame(content, !truncated));
+            boolean grpc = request.contains("content-type", "application/grpc");
+            context.write(new DefaultHttp2DataFrame(content, !truncated && !grpc));
+            if (grpc && !truncated) {
+                context.write(new DefaultHttp2HeadersFrame(new DefaultHttp2Headers().set("grpc-status", "0"), true));
+            }
+            context.flush();
         }
 
         @Override

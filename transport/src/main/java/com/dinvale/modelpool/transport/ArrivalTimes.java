@@ -5,9 +5,12 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.UncheckedBooleanSupplier;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sizes the reads of a client's connection, and tells when their bytes arrived at this machine, so that a node without CPU
@@ -24,6 +27,7 @@ public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
     private final EpollSocketChannel channel;
     private boolean started;
     private boolean catchingUp = true;
+    private @Nullable IntSupplier readLimit;
 
     /** How much more the current iteration may read, if its last read has left a younger part of the backlog; else 0. */
     private int remainingBytes;
@@ -65,6 +69,14 @@ public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
      */
     public void setCatchingUp(boolean catchingUp) {
         this.catchingUp = catchingUp;
+    }
+
+    /** Before each read, {@code readLimit} gives the most bytes that it may have. Does nothing without {@link #install}. */
+    public static void setReadLimit(Channel channel, IntSupplier readLimit) {
+        RecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
+        if (allocator instanceof ArrivalTimes times) {
+            times.readLimit = readLimit;
+        }
     }
 
     /** Returns the size of the next read, at most {@code maxBytes}. */
@@ -128,7 +140,8 @@ public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
 
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
-            return allocator.ioBuffer(prepareRead(guess()));
+            return allocator.ioBuffer(
+                    prepareRead(readLimit == null ? guess() : Math.min(guess(), readLimit.getAsInt())));
         }
 
         @Override

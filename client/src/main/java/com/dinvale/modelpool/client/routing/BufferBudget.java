@@ -48,6 +48,9 @@ public final class BufferBudget {
     /** Separate, so that a model's unread large responses do not use up the share of its medium ones. */
     private final ResponseShares mediumShares;
 
+    /** When a response last had to wait; 0 if none has. */
+    private volatile long shortageNanos;
+
     public BufferBudget(long limitBytes) {
         this.limitBytes = limitBytes;
         largeShares = new ResponseShares(limitBytes / 8);
@@ -99,6 +102,15 @@ public final class BufferBudget {
     /** Returns how much of one response may be in memory. */
     long getMaxResponseBytes() {
         return Math.min(limitBytes / 2, ResponseBuffer.MAX_BYTES);
+    }
+
+    void recordShortage() {
+        shortageNanos = System.nanoTime();
+    }
+
+    /** Whether a response has waited for buffers after {@code startNanos}. */
+    public boolean wasShortSince(long startNanos) {
+        return shortageNanos != 0 && shortageNanos - startNanos > 0;
     }
 
     public long getReservedBytes() {

@@ -1,18 +1,9 @@
 package com.dinvale.modelpool.client.routing;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.dinvale.modelpool.client.routing.BufferBudget.Use;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.buffer.UnpooledDirectByteBuf;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +41,9 @@ final class ResponseBuffer extends BodyBuffer {
         if (!claim.isGranted() && (permit == null || permit.tryAcquire()) && claim.tryGrant(reservedBytes)) {
             reservedBytes = Math.max(reservedBytes, claim.getReservationBytes());
         }
+        if (!claim.isGranted()) {
+            budget.recordShortage();
+        }
         return claim.isGranted();
     }
 
@@ -64,7 +58,7 @@ final class ResponseBuffer extends BodyBuffer {
             return tryAppend(data, small ? Use.SMALL_RESPONSE : Use.FIRST_WINDOW, claim.bodyBytes);
         }
         if (file == null) {
-            file = FileChannel.open(Files.createTempFile("modelpool-result", null), READ, WRITE, DELETE_ON_CLOSE);
+            file = TemporaryFiles.openFile();
         }
         for (ByteBuf unwritten = data.slice(); unwritten.isReadable(); ) {
             fileBytes += unwritten.readBytes(file, fileBytes, unwritten.readableBytes());
@@ -77,23 +71,8 @@ final class ResponseBuffer extends BodyBuffer {
         releaseUnusedBytes();
         if (file != null) {
             capacity(writerIndex());
-            addComponent(true, mapFile(file));
+            addComponent(true, TemporaryFiles.mapFile(file, () -> {}));
         }
-    }
-
-    /** The mapping ends with the buffer's own last reference, which may outlive this body. */
-    @SuppressWarnings("MustBeClosedChecker")
-    private static ByteBuf mapFile(FileChannel file) throws IOException {
-        Arena arena = Arena.ofShared();
-        ByteBuffer mapped =
-                file.map(FileChannel.MapMode.READ_WRITE, 0, file.size(), arena).asByteBuffer();
-        return new UnpooledDirectByteBuf(UnpooledByteBufAllocator.DEFAULT, mapped, mapped.capacity()) {
-            @Override
-            protected void deallocate() {
-                super.deallocate();
-                arena.close();
-            }
-        };
     }
 
     @Override

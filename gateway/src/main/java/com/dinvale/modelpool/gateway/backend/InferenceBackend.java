@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.InferenceCall;
+import com.dinvale.modelpool.core.routing.Router;
 import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,12 @@ public interface InferenceBackend {
     @Nullable
     ModelSignature findSignature(String modelName, String digest);
 
-    /** Runs {@code onEnded} once: with null when waiting cannot improve {@link #findSignature}, or with a refusal. */
-    default void awaitSignature(String modelName, String digest, Consumer<@Nullable Failure> onEnded) {
+    /**
+     * Runs {@code onEnded} once: with null when waiting cannot improve {@link #findSignature}, or with a refusal. Returns the
+     * action that cancels the wait.
+     */
+    default Runnable awaitSignature(String modelName, String digest, Consumer<@Nullable Failure> onEnded) {
         onEnded.accept(null);
+        return Router.NO_WAIT;
     }
 }

@@ -129,8 +129,8 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
     }
 
     @Override
-    public void awaitSignature(String modelName, String digest, Consumer<@Nullable Failure> onEnded) {
-        router.awaitSignature(modelName, digest, onEnded);
+    public Runnable awaitSignature(String modelName, String digest, Consumer<@Nullable Failure> onEnded) {
+        return router.awaitSignature(modelName, digest, onEnded);
     }
 
     /** Closes the links to workers. */

@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.CallTrace;
 import com.dinvale.modelpool.core.routing.InferenceCall;
+import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.gateway.frontend.FrontendState.ModelAccount;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
 import com.dinvale.modelpool.transport.link.Link;
@@ -50,6 +51,7 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
     // Confined to the routing loop.
     private @Nullable CallHandle<ByteBuf> handle;
     private @Nullable ModelPolicy permitModel;
+    private Runnable cancelSignatureWait = Router.NO_WAIT;
     private boolean admitted;
 
     /** If admission is {@code early}, the body is not complete. */
@@ -219,6 +221,7 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
     /** Ends the call with {@code failure}, which the front end has decided; if that is null, the caller has gone. */
     void endCall(@Nullable Failure failure) {
         runOnRoutingLoop(() -> {
+            cancelSignatureWait.run();
             releaseAttachedInputs();
             releasePermit(failure == null || failure.reason().getOutcome() != Outcome.INVALID);
             if (handle != null && failure != null) {
@@ -255,7 +258,7 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
             admittedHandle.submitInputs(inputs);
         } else if (needsSignature) {
             String digest = Metadata.resolveVersion(state, modelName, modelVersion);
-            state.backend.awaitSignature(modelName, digest, refusal -> {
+            cancelSignatureWait = state.backend.awaitSignature(modelName, digest, refusal -> {
                 if (refusal != null) {
                     admittedHandle.rejectInputs(refusal);
                 } else {
@@ -280,6 +283,7 @@ final class BackendCall implements InferenceCall<ByteBuf>, Runnable {
 
     @Override
     public void onFailure(Failure failure, CallTrace trace) {
+        cancelSignatureWait.run();
         releaseAttachedInputs();
         releasePermit(true);
         // A duplicate gets only spare tokens, so its refusal says nothing about first attempts.

@@ -5,10 +5,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Bounds the bytes that calls hold. Small and large calls draw on separate pools. In each, a model may hold at most twice
@@ -35,6 +37,9 @@ final class BufferBudget {
         /** Of a model: its granted claims. */
         private int claimCount;
 
+        /** Of a model: whether a prioritized claim holds bytes beyond the limits of the model or a connection. */
+        private boolean overdrawn;
+
         private void addBytes(boolean large, long byteCount) {
             if (large) {
                 largeBytes += byteCount;
@@ -55,6 +60,9 @@ final class BufferBudget {
 
     /** The claims that wait, in order within each model and connection. */
     private final Map<ClaimQueueKey, Queue<Claim>> claimQueues = new LinkedHashMap<>();
+
+    /** The prioritized claims that wait. They are in no queue. */
+    private final Set<Claim> prioritizedClaims = new LinkedHashSet<>();
 
     private record ClaimQueueKey(Usage model, ConnectionUsage connection) {}
 
@@ -108,6 +116,14 @@ final class BufferBudget {
     }
 
     private void grantClaims() {
+        if (!prioritizedClaims.isEmpty()) {
+            for (Claim claim : List.copyOf(prioritizedClaims)) {
+                if (claim.tryGrant() || claim.tryOverdraw()) {
+                    prioritizedClaims.remove(claim);
+                    claim.onGranted.run();
+                }
+            }
+        }
         if (claimQueues.isEmpty()) {
             return;
         }
@@ -153,6 +169,7 @@ final class BufferBudget {
         private final Runnable onGranted;
         private long claimedBytes;
         private boolean granted;
+        private boolean overdraws;
 
         /** {@code onGranted} runs on any thread, with the budget locked, unless {@link #request} has returned true. */
         Claim(Usage model, ConnectionUsage connection, long byteCount, boolean critical, Runnable onGranted) {
@@ -174,12 +191,40 @@ final class BufferBudget {
 
         /** A model's only result may exceed its limits, because the inputs that fill them may be waiting for its worker. */
         private boolean tryGrant() {
-            granted = hasCapacity(key.model, key.connection, claimedBytes, critical, key.model.claimCount == 0);
+            return tryGrant(/* poolOnly= */ key.model.claimCount == 0);
+        }
+
+        private boolean tryOverdraw() {
+            overdraws = !key.model.overdrawn && tryGrant(/* poolOnly= */ true);
+            key.model.overdrawn |= overdraws;
+            return overdraws;
+        }
+
+        private boolean tryGrant(boolean poolOnly) {
+            granted = hasCapacity(key.model, key.connection, claimedBytes, critical, poolOnly);
             if (granted) {
                 key.model.claimCount++;
                 addBytes(key.model, key.connection, claimedBytes);
             }
             return granted;
+        }
+
+        /**
+         * Lets a waiting claim pass its queue and the limits of its model and connection, because the replies that fill those
+         * wait for its result. One claim of each model exceeds the limits at a time.
+         */
+        void prioritize() {
+            synchronized (BufferBudget.this) {
+                if (!granted) {
+                    leaveQueue();
+                    prioritizedClaims.add(this);
+                    grantClaims();
+                }
+            }
+        }
+
+        private void leaveQueue() {
+            claimQueues.computeIfPresent(key, (_, claims) -> claims.remove(this) && claims.isEmpty() ? null : claims);
         }
 
         /** Gives back what a granted claim has beyond {@code byteCount}. */
@@ -198,10 +243,10 @@ final class BufferBudget {
             synchronized (BufferBudget.this) {
                 if (granted) {
                     key.model.claimCount--;
+                    key.model.overdrawn &= !overdraws;
                     addBytes(key.model, key.connection, -claimedBytes);
-                } else {
-                    claimQueues.computeIfPresent(
-                            key, (_, claims) -> claims.remove(this) && claims.isEmpty() ? null : claims);
+                } else if (!prioritizedClaims.remove(this)) {
+                    leaveQueue();
                 }
                 grantClaims();
             }

@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.gateway.frontend.FrontendState.ModelAccount;
 import com.dinvale.modelpool.gateway.frontend.codec.Limits;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
+import com.dinvale.modelpool.transport.http.ServerExchange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -38,6 +39,7 @@ final class CallMemory {
 
     private int claimedResultBytes;
     private boolean claimGranted;
+    private boolean prioritized;
     private ByteBufAllocator allocator;
     private ModelAccount account;
     private boolean critical;
@@ -89,7 +91,7 @@ final class CallMemory {
         try {
             buffer = step.apply(input);
             return null;
-        } catch (RuntimeException | OutOfMemoryError e) {
+        } catch (RuntimeException | Error e) {
             return e;
         } finally {
             input.release();
@@ -129,9 +131,9 @@ final class CallMemory {
         return allocator;
     }
 
-    /** Returns how much of the reply the connection has taken. */
-    int countWrittenBytes() {
-        return stepSubmitted ? 0 : buffer.readerIndex();
+    /** Returns how much of the reply {@code exchange} has taken. */
+    int countWrittenBytes(ServerExchange exchange) {
+        return exchange.countWrittenBytes(stepSubmitted ? Unpooled.EMPTY_BUFFER : buffer);
     }
 
     /** Returns the {@code byteCount} of the current reservation. */
@@ -187,9 +189,19 @@ final class CallMemory {
                     () -> connection.execute(() -> grantClaim(resultBytes, onGranted)));
             if (claim.request()) {
                 grantClaim(resultBytes, onGranted);
+            } else if (prioritized) {
+                claim.prioritize();
             }
         }
         return !isAwaitingClaim();
+    }
+
+    /** Applies {@link BufferBudget.Claim#prioritize} to the call's current and later claims. */
+    void prioritizeClaim() {
+        if (!prioritized && claim != null) {
+            claim.prioritize();
+        }
+        prioritized = true;
     }
 
     private void grantClaim(int resultBytes, IntConsumer onGranted) {

@@ -34,6 +34,9 @@ final class ClientConnection implements Executor {
     /** Belongs to the {@link ReadScheduler}. */
     int turnReadCount;
 
+    /** The open {@link MetadataCall}s. */
+    int metadataCallCount;
+
     /** Whether the last call that had a reply was refused, so that the next one's inputs had better not be decoded in advance. */
     boolean overloaded;
 
@@ -62,6 +65,9 @@ final class ClientConnection implements Executor {
     private boolean throttled;
     private boolean blocked;
 
+    /** Decodes pipelined requests at the connection's next turn. */
+    private @Nullable Runnable deferredRead;
+
     ClientConnection(AcceptedConnection accepted, ServerConnection protocol, boolean multiplexed) {
         state = accepted.state();
         channel = accepted.channel();
@@ -81,6 +87,7 @@ final class ClientConnection implements Executor {
             state.connections.remove(this);
             execute(() -> {
                 loop.connections.remove(this);
+                loop.readScheduler.removeConnection(this);
                 // A channel that closes while it is not registered fires no channelInactive.
                 protocol.closeRequests();
             });
@@ -112,10 +119,11 @@ final class ClientConnection implements Executor {
         }
     }
 
-    private void runTask(Runnable task) {
+    /** Runs {@code task} on the present thread. Its failure closes this connection, and affects no other. */
+    void runTask(Runnable task) {
         try {
             task.run();
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             channel.pipeline().fireExceptionCaught(e);
         }
     }
@@ -140,17 +148,38 @@ final class ClientConnection implements Executor {
 
     /** Evaluates {@code query} on the routing loop, and passes its value to {@code consumer} on this connection's. */
     <T> void queryBackend(Supplier<T> query, Consumer<T> consumer) {
-        awaitBackend(receiver -> receiver.accept(query.get()), consumer);
+        state.routingLoop.loop.execute(() -> {
+            T value = query.get();
+            execute(() -> consumer.accept(value));
+        });
     }
 
-    /** As {@link #queryBackend}, for a {@code query} that gives its value to a receiver, now or later. */
-    <T> void awaitBackend(Consumer<Consumer<T>> query, Consumer<T> consumer) {
-        state.routingLoop.loop.execute(() -> query.accept(value -> execute(() -> consumer.accept(value))));
+    /** Like {@link #execute}, for a {@code task} that starts requests, and so waits while the connection is throttled. */
+    void scheduleRead(Runnable task) {
+        execute(() -> {
+            if (throttled) {
+                deferredRead = task;
+            } else {
+                task.run();
+            }
+        });
+    }
+
+    /** Returns the name of {@code clientKey} in the policy; empty without a valid key. */
+    String findKeyName(@Nullable String clientKey) {
+        return loop.clientKeys.findKeyName(state.backend.getPolicy(), clientKey);
+    }
+
+    boolean isRecentlyCritical() {
+        return recentlyCritical;
     }
 
     void sweep(long nowNanos) {
         if (retired || state.draining || nowNanos - openedNanos > maxAgeNanos) {
             retire();
+        }
+        if (throttled) {
+            protocol.restartIdleTimeout();
         }
         protocol.checkTimeouts(nowNanos, state.getIdleTimeoutNanos(multiplexed), state.tuning.transferTimeoutNanos());
         recentlyCritical &= nowNanos - criticalUntilNanos < 0;
@@ -292,6 +321,11 @@ final class ClientConnection implements Executor {
         this.throttled = throttled;
         updateAutoRead();
         if (!throttled) {
+            protocol.restartIdleTimeout();
+            if (deferredRead != null) {
+                scheduleRead(deferredRead);
+                deferredRead = null;
+            }
             moveIfNeeded();
         }
     }

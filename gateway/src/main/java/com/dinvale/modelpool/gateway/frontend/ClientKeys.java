@@ -93,6 +93,12 @@ final class ClientKeys {
                 headers.bulk());
     }
 
+    /** Returns the name of {@code key} in the policy; empty without a valid key. */
+    String findKeyName(PolicySnapshot policy, @Nullable String key) {
+        ClientKey grant = key == null || mode == KeyMode.IGNORED ? null : findGrant(policy, key);
+        return grant == null ? "" : grant.getName();
+    }
+
     /** Returns the names and patterns of the models that {@code key}, which {@link #checkAccess} has accepted, may use. */
     List<String> listModelPatterns(PolicySnapshot policy, @Nullable String key) {
         ClientKey grant = key == null || mode == KeyMode.IGNORED ? null : findGrant(policy, key);

@@ -66,8 +66,11 @@ final class CodecThreads implements AutoCloseable {
             queue.submittedCount++;
             Runnable task = queue.waitingTasks.remove();
             (critical ? criticalThreads : bulkThreads).execute(() -> {
-                task.run();
-                finishTask(queue, critical);
+                try {
+                    task.run();
+                } finally {
+                    finishTask(queue, critical);
+                }
             });
         }
     }

@@ -42,7 +42,7 @@ final class ConnectionLoop {
         }
         loop.execute(() -> {
             long nowNanos = loop.getNanos();
-            List.copyOf(connections).forEach(connection -> connection.sweep(nowNanos));
+            List.copyOf(connections).forEach(connection -> connection.runTask(() -> connection.sweep(nowNanos)));
         });
     }
 }

@@ -22,8 +22,8 @@ abstract class ExchangeCall extends FrontendCall implements RequestListener {
     }
 
     @Override
-    final void abortReply() {
-        exchange.abort();
+    final ServerExchange getExchange() {
+        return exchange;
     }
 
     @Override

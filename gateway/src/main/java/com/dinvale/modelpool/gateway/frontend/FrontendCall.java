@@ -23,6 +23,7 @@ import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
 import com.dinvale.modelpool.gateway.frontend.codec.TooLargeException;
 import com.dinvale.modelpool.gateway.telemetry.CallRecord;
 import com.dinvale.modelpool.transport.ArrivalTimes;
+import com.dinvale.modelpool.transport.http.ServerExchange;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Objects;
@@ -113,8 +114,8 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
 
     abstract void writeFailure(Failure failure, RequestTrace trace);
 
-    /** Drops a reply that the client does not read. */
-    abstract void abortReply();
+    /** Returns the exchange on which the reply is written. */
+    abstract ServerExchange getExchange();
 
     /** Announces the body, whose length may be {@link RequestBody#UNKNOWN_LENGTH}. */
     final void startBody(long bodyBytes, Compression compression) {
@@ -684,9 +685,17 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
             }
             phase = Phase.CLOSED;
             connection.openCallCount.decrementAndGet();
-            endBackendCall(null);
-            releaseMemory();
+            try {
+                endBackendCall(null);
+            } finally {
+                releaseMemory();
+            }
         }
+    }
+
+    /** Later replies of the call's stream wait for this one. */
+    public final void prioritizeReply() {
+        memory.prioritizeClaim();
     }
 
     /** Ends the call if it has waited too long for its client to send or to read. */
@@ -710,13 +719,13 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
             writeStartNanos = nowNanos;
         } else if (phase == Phase.WRITING && nowNanos - writeStartNanos > getWriteTimeoutNanos(timeoutNanos)) {
             state.slowClientCount.increment();
-            abortReply();
+            getExchange().abort();
         }
     }
 
     /** Counts from the start of the reply, because sockets take data in bursts of several megabytes. */
     private long getWriteTimeoutNanos(long progressTimeoutNanos) {
-        int periodCount = 1 + memory.countWrittenBytes() / RequestBody.PROGRESS_BYTES;
+        int periodCount = 1 + memory.countWrittenBytes(getExchange()) / RequestBody.PROGRESS_BYTES;
         return Math.min(periodCount * progressTimeoutNanos, state.tuning.transferTimeoutNanos());
     }
 

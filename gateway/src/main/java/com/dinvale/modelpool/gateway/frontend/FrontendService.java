@@ -21,7 +21,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +30,12 @@ final class FrontendService implements HttpService {
     /** No request header is forwarded or written back unencoded, so checking each character would protect nothing. */
     private static final Http2Endpoint.Settings HTTP2_SETTINGS = new Http2Endpoint.Settings(
             Http2ServerConnection.MAX_STREAMS, Http2CodecUtil.DEFAULT_WINDOW_SIZE, 8192, /* validatesHeaders= */ false);
+
+    private static final Http2Headers UNSUPPORTED_MEDIA_TYPE = RestReplies.encodeFailure(
+                    Failure.createInvalid(Reason.BAD_REQUEST, ""),
+                    HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE.code(),
+                    List.of())
+            .headers;
 
     private static final AsciiString INFER_PATH = AsciiString.cached(GrpcMethod.SERVICE_PATH + "ModelInfer");
     private static final AsciiString REST_PREFIX = AsciiString.cached("/v2");
@@ -46,6 +51,18 @@ final class FrontendService implements HttpService {
 
     /** Bounds the heap that the guaranteed streams take. */
     private static final int MAX_STREAMS_WITH_GUARANTEED = 2 * MAX_STREAMS;
+
+    /** No other connection can take the last fifth of these. */
+    private static final int MAX_STREAMS_WITH_CRITICAL = MAX_STREAMS_WITH_GUARANTEED / 4 * 5;
+
+    /** Beyond this many streams, one that is refused at a limit does not wait for the end of its upload. */
+    private static final int MAX_LINGERING_STREAMS = MAX_STREAMS / 2 * 3;
+
+    /**
+     * Up to this many streams, the key of a {@code ModelInfer} call is checked at its first bytes, so that a denial names its
+     * model. Beyond, it is checked at the headers, which bounds the streams that callers without a key can hold.
+     */
+    private static final int MAX_UNCHECKED_STREAMS = MAX_STREAMS / 4;
 
     private static final int CRITICAL_FIRST_WINDOW_BYTES = 256 << 10;
     private static final long REFUSAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -73,6 +90,11 @@ final class FrontendService implements HttpService {
     @Override
     public void execute(Runnable task) {
         client.execute(task);
+    }
+
+    @Override
+    public void scheduleRead(Runnable task) {
+        client.scheduleRead(task);
     }
 
     @Override
@@ -133,14 +155,14 @@ final class FrontendService implements HttpService {
         boolean rest = path.startsWith(REST_PREFIX);
         CharSequence contentType = head.findHeader(HttpHeaderNames.CONTENT_TYPE);
         if (!rest && (contentType == null || !AsciiString.of(contentType).startsWith(GrpcHeaders.CONTENT_TYPE))) {
-            writeHeadersOnly(
-                    exchange,
-                    ReadOnlyHttp2Headers.serverHeaders(false, HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE.codeAsText()));
+            writeHeadersOnly(exchange, UNSUPPORTED_MEDIA_TYPE);
             return;
         }
-        int streamLimit = exchange.getConnection().getStreamCount() > GUARANTEED_STREAMS
-                ? MAX_STREAMS
-                : MAX_STREAMS_WITH_GUARANTEED;
+        int streamLimit = client.isRecentlyCritical()
+                ? MAX_STREAMS_WITH_CRITICAL
+                : exchange.getConnection().getStreamCount() > GUARANTEED_STREAMS
+                        ? MAX_STREAMS
+                        : MAX_STREAMS_WITH_GUARANTEED;
         if (exchange.getConnection().countServerStreams() > streamLimit) {
             state.bufferRefusalCount.increment();
             client.recordRefusalRead(true);
@@ -151,6 +173,9 @@ final class FrontendService implements HttpService {
                         client, exchange, client.getLoop().restReplies.encodeFailure(refusal));
             } else {
                 client.getLoop().grpcHeaders.writeFailure(exchange, refusal, RequestTrace.NONE);
+            }
+            if (exchange.getConnection().countServerStreams() > MAX_LINGERING_STREAMS) {
+                exchange.closeIfReplied();
             }
         } else if (rest) {
             checkRestStream(path, head.getMethod());
@@ -189,15 +214,16 @@ final class FrontendService implements HttpService {
             return;
         }
         if (INFER_PATH.equals(path)) {
-            exchange.setListener(new GrpcCall(client, exchange, headers, encoding));
+            if (exchange.getConnection().countServerStreams() <= MAX_UNCHECKED_STREAMS
+                    || !DeniedGrpcCall.denyIfUnauthorized(client, exchange, headers)) {
+                exchange.setListener(new GrpcCall(client, exchange, headers, encoding));
+            }
             return;
         }
         if (InferenceStream.PATH.equals(path)) {
-            RequestHeaders callHeaders = headers.removeTimeout();
-            InferenceStream.startStream(
-                    exchange,
-                    message -> message.setListener(new GrpcCall(client, message, callHeaders, encoding)),
-                    () -> state.draining);
+            if (!DeniedGrpcCall.denyIfUnauthorized(client, exchange, headers)) {
+                GrpcStream.startStream(client, exchange, headers, encoding);
+            }
             return;
         }
         GrpcMethod method = GrpcMethod.findByPath(path.toString());
@@ -206,7 +232,7 @@ final class FrontendService implements HttpService {
                     exchange,
                     GrpcHeaders.createUnimplemented("method " + path + " is not part of the Open Inference Protocol"));
         } else {
-            exchange.setListener(new GrpcMetadataCall(client, exchange, method, headers.clientKey(), encoding));
+            new GrpcMetadataCall(client, exchange, method, headers.clientKey(), encoding).start();
         }
     }
 

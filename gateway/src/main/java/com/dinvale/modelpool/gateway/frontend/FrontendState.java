@@ -16,8 +16,10 @@ import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Transport;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class FrontendState {
     static final int MAX_REST_CONNECTIONS = 8192;
     static final int MAX_GRPC_CONNECTIONS = 8192;
+
+    /** Half of the streams of a gateway, which leaves one key enough for a stream on every connection. */
+    static final int MAX_INFERENCE_STREAMS = 2 * MAX_GRPC_CONNECTIONS;
 
     /** One model's share of the buffers, the codec threads and the early admissions, and its replies. */
     static final class ModelAccount {
@@ -59,6 +64,7 @@ final class FrontendState {
     final CodecThreads codecThreads;
     final BufferBudget budget = new BufferBudget();
     final BufferBudget.Usage metadataUsage = new BufferBudget.Usage();
+    final KeyPermits streamPermits = new KeyPermits(MAX_INFERENCE_STREAMS);
     final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
     final AtomicInteger restConnectionCount = new AtomicInteger();
     final AtomicInteger grpcConnectionCount = new AtomicInteger();
@@ -76,6 +82,11 @@ final class FrontendState {
     volatile UsageMeter usage = new UsageMeter();
     volatile boolean draining;
 
+    /** The backend's readiness at the last sweep. */
+    volatile boolean readyAtSweep;
+
+    private final Map<MetadataCall.Kind, MetadataCall.Limit> metadataLimits = new EnumMap<>(MetadataCall.Kind.class);
+
     private final IoLoops ioLoops;
     private final Map<NodeLoop, ConnectionLoop> loops = new ConcurrentHashMap<>();
     final ModelAccounts accounts = new ModelAccounts();
@@ -92,6 +103,15 @@ final class FrontendState {
         codecThreads = new CodecThreads(ioLoops.getBulkLoops().size());
         routingLoop = new ConnectionLoop(transport.getLoop(), transport.getLoop(), keyMode, throttleCount);
         loops.put(transport.getLoop(), routingLoop);
+        for (MetadataCall.Kind kind : MetadataCall.Kind.values()) {
+            metadataLimits.put(
+                    kind,
+                    new MetadataCall.Limit(new KeyPermits(kind.maxCallCount), new QueryQueue(transport.getLoop())));
+        }
+    }
+
+    MetadataCall.Limit getMetadataLimit(MetadataCall.Kind kind) {
+        return Objects.requireNonNull(metadataLimits.get(kind));
     }
 
     ConnectionLoop getLoop(NodeLoop loop) {
@@ -162,15 +182,25 @@ final class FrontendState {
         return Failure.createInvalid(Reason.BAD_REQUEST, String.valueOf(cause.getMessage()));
     }
 
-    long getIdleTimeoutNanos(boolean grpc) {
-        boolean shortage = grpc
+    private boolean isConnectionShortage(boolean grpc) {
+        return grpc
                 ? grpcConnectionCount.get() > MAX_GRPC_CONNECTIONS * 7 / 8
                 : restConnectionCount.get() > MAX_REST_CONNECTIONS * 7 / 8;
-        return shortage ? tuning.shortageTimeoutNanos() : tuning.idleTimeoutNanos();
+    }
+
+    long getIdleTimeoutNanos(boolean grpc) {
+        return isConnectionShortage(grpc) ? tuning.shortageTimeoutNanos() : tuning.idleTimeoutNanos();
+    }
+
+    /** Whether another caller needs the connection of an idle stream, or its permit from {@code share}. */
+    boolean isStreamShortage(KeyPermits.@Nullable Share share, long nowNanos) {
+        return isConnectionShortage(/* grpc= */ true)
+                || (share != null && share.wasRefusedSince(nowNanos - tuning.shortageTimeoutNanos()));
     }
 
     /** Has every loop apply the timeouts of its connections. */
     void startSweep() {
+        readyAtSweep = backend.isReady();
         callLoops.sampleUtilization();
         loops.values().forEach(ConnectionLoop::startSweep);
         accounts.sweepAccounts(backend.getPolicy(), routingLoop.loop.getNanos());

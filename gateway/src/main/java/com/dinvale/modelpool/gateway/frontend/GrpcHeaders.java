@@ -56,6 +56,10 @@ final class GrpcHeaders {
                 ACCEPTED_ENCODINGS,
                 STATUS,
                 AsciiString.of("12"),
+                AsciiString.of(Outcome.OUTCOME_HEADER),
+                AsciiString.of(Outcome.INVALID.getHeaderValue()),
+                AsciiString.of(Outcome.REASON_HEADER),
+                AsciiString.of(Reason.BAD_REQUEST.name()),
                 MESSAGE,
                 AsciiString.of(HeaderValues.encodeText(message)));
     }

@@ -6,36 +6,32 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.RequestTrace;
+import com.dinvale.modelpool.api.proto.health.HealthCheckResponse;
+import com.dinvale.modelpool.api.proto.health.HealthCheckResponse.ServingStatus;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.transport.http.Http2Exchange;
-import com.dinvale.modelpool.transport.http.RequestListener;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A call of a {@link GrpcMethod}. It answers each message as soon as that is complete. */
-final class GrpcMetadataCall implements RequestListener {
+final class GrpcMetadataCall extends MetadataCall {
     /** Applies to all messages of a stream together. */
     private static final int MAX_STREAM_BYTES = 2048;
 
     private static final int MAX_REFLECTION_MESSAGES = 16;
 
-    private final ClientConnection client;
     private final Http2Exchange stream;
     private final GrpcMethod method;
-    private final @Nullable String clientKey;
     private final Compression encoding;
     private final ByteBuf received = Unpooled.buffer(0);
-    private final long arrivalNanos;
-    private final MetadataReservation reservation;
     private int messageCount;
-    private int pendingAnswerCount;
     private boolean requestComplete;
-    private boolean ended;
 
-    /** The request of a health watch, which each sweep answers again. */
+    /** The request of a health watch, which is answered again when the readiness changes. */
     private byte @Nullable [] watchRequest;
 
     private @Nullable MessageLite lastWatchReply;
@@ -46,18 +42,15 @@ final class GrpcMetadataCall implements RequestListener {
             GrpcMethod method,
             @Nullable String clientKey,
             Compression encoding) {
-        this.client = client;
+        super(client, stream, method.getKind(), clientKey);
         this.stream = stream;
         this.method = method;
-        this.clientKey = clientKey;
         this.encoding = encoding;
-        reservation = new MetadataReservation(client);
-        arrivalNanos = client.getNanos();
     }
 
     @Override
     public void readBody(ByteBuf data, boolean endOfStream) {
-        if (ended) {
+        if (isEnded()) {
             return;
         }
         if (received.writerIndex() + data.readableBytes() > MAX_STREAM_BYTES) {
@@ -75,7 +68,12 @@ final class GrpcMetadataCall implements RequestListener {
         try {
             while (received.readableBytes() >= PREFIX_BYTES
                     && received.getUnsignedInt(received.readerIndex() + 1) <= received.readableBytes() - PREFIX_BYTES) {
+                int startIndex = received.readerIndex();
                 byte[] message = readMessage();
+                // A decompressed message may exceed the bytes that are reserved for it.
+                if (!reserveOrEnd(Math.max(0, message.length - (received.readerIndex() - startIndex)))) {
+                    return;
+                }
                 watchRequest = method == GrpcMethod.HEALTH_WATCH ? message : null;
                 requestAnswer(message);
             }
@@ -107,13 +105,10 @@ final class GrpcMetadataCall implements RequestListener {
     }
 
     private void requestAnswer(byte[] message) {
-        pendingAnswerCount++;
-        client.awaitBackend(
-                receiver -> method.answerMessage(client.state, clientKey, message, receiver), this::writeAnswer);
+        submitQuery(receiver -> method.answerMessage(client.state, clientKey, message, receiver), this::writeAnswer);
     }
 
     private void writeAnswer(GrpcMethod.Answer answer) {
-        pendingAnswerCount--;
         switch (answer) {
             case GrpcMethod.Refusal refusal -> endCall(refusal.failure());
             case GrpcMethod.Reply reply -> writeMessage(reply.message());
@@ -122,32 +117,22 @@ final class GrpcMetadataCall implements RequestListener {
     }
 
     private void writeMessage(MessageLite message) {
-        if (ended || message.equals(lastWatchReply)) {
+        if (message.equals(lastWatchReply)) {
             return;
         }
         lastWatchReply = watchRequest == null ? null : message;
-        byte[] encoded = message.toByteArray();
-        if (reserveOrEnd(encoded.length)) {
-            stream.writeMessage(
-                    GrpcHeaders.RESPONSE,
-                    Unpooled.buffer(PREFIX_BYTES + encoded.length)
-                            .writeByte(0)
-                            .writeInt(encoded.length)
-                            .writeBytes(encoded));
+        byte[] framed = ByteBuffer.allocate(PREFIX_BYTES + message.getSerializedSize())
+                .put((byte) 0)
+                .putInt(message.getSerializedSize())
+                .put(message.toByteArray())
+                .array();
+        if (reserveOrEnd(framed.length)) {
+            stream.writeMessage(GrpcHeaders.RESPONSE, wrapReply(framed));
         }
-    }
-
-    private boolean reserveOrEnd(int byteCount) {
-        Failure refusal = reservation.addBytes(byteCount);
-        if (refusal != null) {
-            endCall(refusal);
-        }
-        return refusal == null;
     }
 
     private void endIfAnswered() {
-        if (!ended && requestComplete && pendingAnswerCount == 0 && watchRequest == null) {
-            ended = true;
+        if (requestComplete && !hasPendingQuery() && watchRequest == null && markEnded()) {
             if (!stream.isHeadersSent()) {
                 stream.writeMessage(GrpcHeaders.RESPONSE, Unpooled.EMPTY_BUFFER);
             }
@@ -155,31 +140,24 @@ final class GrpcMetadataCall implements RequestListener {
         }
     }
 
-    private void endCall(Failure failure) {
-        if (!ended) {
-            ended = true;
-            client.getLoop().grpcHeaders.writeFailure(stream, failure, RequestTrace.NONE);
-        }
+    @Override
+    void writeFailure(Failure failure) {
+        client.getLoop().grpcHeaders.writeFailure(stream, failure, RequestTrace.NONE);
     }
 
     @Override
     public void checkTimeout(long nowNanos) {
-        if (watchRequest != null && !ended) {
+        if (watchRequest == null || isEnded()) {
+            super.checkTimeout(nowNanos);
+        } else if (isReclaimable(nowNanos)) {
+            refuseForCapacity("this gateway is short of streams, so it ends the idle ones");
+        } else if (!hasPendingQuery() && isWatchOutdated()) {
             requestAnswer(watchRequest);
-        } else if (nowNanos - arrivalNanos > client.state.tuning.transferTimeoutNanos()) {
-            ended = true;
-            stream.abort();
         }
     }
 
-    @Override
-    public void failForShutdown() {
-        endCall(client.state.createDrainingFailure(""));
-    }
-
-    @Override
-    public void close() {
-        ended = true;
-        reservation.release();
+    private boolean isWatchOutdated() {
+        return lastWatchReply instanceof HealthCheckResponse reply
+                && reply.getStatus() == (client.state.readyAtSweep ? ServingStatus.NOT_SERVING : ServingStatus.SERVING);
     }
 }

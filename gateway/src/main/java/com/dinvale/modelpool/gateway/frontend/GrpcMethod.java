@@ -13,6 +13,7 @@ import com.dinvale.modelpool.api.proto.inference.ModelStatisticsRequest;
 import com.dinvale.modelpool.api.proto.inference.RepositoryIndexRequest;
 import com.dinvale.modelpool.api.proto.inference.ServerLiveResponse;
 import com.dinvale.modelpool.api.proto.inference.ServerReadyResponse;
+import com.dinvale.modelpool.core.routing.Router;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import java.util.function.Consumer;
@@ -62,8 +63,17 @@ enum GrpcMethod {
         };
     }
 
-    /** Called on the routing loop. {@code receiver} gets one answer, now or later. */
-    void answerMessage(FrontendState state, @Nullable String clientKey, byte[] message, Consumer<Answer> receiver) {
+    MetadataCall.Kind getKind() {
+        return switch (this) {
+            case SERVER_LIVE, SERVER_READY, HEALTH_CHECK, HEALTH_WATCH -> MetadataCall.Kind.HEALTH;
+            case MODEL_STATISTICS, REPOSITORY_INDEX -> MetadataCall.Kind.LISTING;
+            case SERVER_METADATA, MODEL_READY, MODEL_METADATA, MODEL_CONFIG, REPOSITORY_CONTROL, REFLECTION ->
+                MetadataCall.Kind.DESCRIPTION;
+        };
+    }
+
+    /** Implements a {@link QueryQueue.Source}. */
+    Runnable answerMessage(FrontendState state, @Nullable String clientKey, byte[] message, Consumer<Answer> receiver) {
         try {
             switch (this) {
                 case SERVER_LIVE ->
@@ -106,13 +116,15 @@ enum GrpcMethod {
                         onChecked.accept(
                                 Metadata.checkModel(state, clientKey, request.getName(), request.getVersion()));
                     } else {
-                        Metadata.awaitModel(state, clientKey, request.getName(), request.getVersion(), onChecked);
+                        return Metadata.awaitModel(
+                                state, clientKey, request.getName(), request.getVersion(), onChecked);
                     }
                 }
             }
         } catch (InvalidProtocolBufferException e) {
             receiver.accept(new Refusal(Failure.createInvalid(Reason.BAD_REQUEST, String.valueOf(e.getMessage()))));
         }
+        return Router.NO_WAIT;
     }
 
     private Answer answerHealth(FrontendState state, String service) {

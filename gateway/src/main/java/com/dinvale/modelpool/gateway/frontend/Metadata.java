@@ -12,6 +12,7 @@ import com.dinvale.modelpool.api.proto.inference.DataType;
 import com.dinvale.modelpool.api.proto.inference.ModelConfig;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.api.proto.inference.ServerMetadataResponse;
+import com.dinvale.modelpool.core.routing.Router;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,9 +64,9 @@ final class Metadata {
 
     /**
      * Gives {@code onEnded} the result of {@link #checkModel} once the model's tensors are known, which may take a load, or
-     * the reason why they are not.
+     * the reason why they are not. Returns the action that cancels the wait.
      */
-    static void awaitModel(
+    static Runnable awaitModel(
             FrontendState state,
             @Nullable String clientKey,
             String name,
@@ -74,9 +75,9 @@ final class Metadata {
         Failure denial = checkModel(state, clientKey, name, version);
         if (denial != null) {
             onEnded.accept(denial);
-            return;
+            return Router.NO_WAIT;
         }
-        state.backend.awaitSignature(name, resolveVersion(state, name, version), refusal -> {
+        return state.backend.awaitSignature(name, resolveVersion(state, name, version), refusal -> {
             // The policy may have changed meanwhile.
             Failure failure = checkModel(state, clientKey, name, version);
             onEnded.accept(failure != null ? failure : refusal);

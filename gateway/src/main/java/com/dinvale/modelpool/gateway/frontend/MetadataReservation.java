@@ -44,16 +44,19 @@ final class MetadataReservation {
     @Nullable
     Failure addBytes(int byteCount) {
         heldBytes += byteCount;
-        if (heldBytes > UNRESERVED_BYTES) {
+        if (byteCount > 0 && heldBytes > UNRESERVED_BYTES) {
             release();
-            if (heldBytes > BufferBudget.MAX_SMALL_CALL_BYTES
-                    || !state.budget.tryReserve(state.metadataUsage, connection.usage, heldBytes, false)) {
+            if (!state.budget.tryReserve(state.metadataUsage, connection.usage, heldBytes, false)) {
                 return state.createFailure(
                         Reason.NO_CAPACITY, "", "this gateway's buffer limit for metadata calls is reached");
             }
             reservedBytes = heldBytes;
         }
         return null;
+    }
+
+    boolean isLarge() {
+        return reservedBytes > BufferBudget.MAX_SMALL_CALL_BYTES;
     }
 
     void release() {

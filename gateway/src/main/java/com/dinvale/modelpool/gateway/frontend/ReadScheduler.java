@@ -2,8 +2,8 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.TaskPipe;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -26,8 +26,8 @@ final class ReadScheduler {
     private final NodeLoop loop;
     private final TaskPipe toRoutingLoop;
     private final LongAdder throttleCount;
-    private final Queue<ClientConnection> throttledFloods = new ArrayDeque<>();
-    private final Queue<ClientConnection> throttledUploads = new ArrayDeque<>();
+    private final SequencedSet<ClientConnection> throttledFloods = new LinkedHashSet<>();
+    private final SequencedSet<ClientConnection> throttledUploads = new LinkedHashSet<>();
     private final Runnable endTask = this::endIteration;
     private boolean endScheduled;
     private boolean timing;
@@ -43,7 +43,7 @@ final class ReadScheduler {
 
     /** Accounts for a low-priority read of {@code connection} that ended at {@code nowNanos}. */
     void recordRead(ClientConnection connection, boolean upload, long nowNanos) {
-        Queue<ClientConnection> throttled = upload ? throttledUploads : throttledFloods;
+        SequencedSet<ClientConnection> throttled = upload ? throttledUploads : throttledFloods;
         if (!timing) {
             timing = true;
             firstReadNanos = nowNanos;
@@ -62,6 +62,12 @@ final class ReadScheduler {
             throttled.add(connection);
             throttleCount.increment();
         }
+    }
+
+    /** Forgets a closed {@code connection}, whose turn could be seconds away. */
+    void removeConnection(ClientConnection connection) {
+        throttledFloods.remove(connection);
+        throttledUploads.remove(connection);
     }
 
     private void endIteration() {
@@ -83,9 +89,9 @@ final class ReadScheduler {
         }
     }
 
-    private void resumeConnections(Queue<ClientConnection> throttled) {
+    private void resumeConnections(SequencedSet<ClientConnection> throttled) {
         for (int count = 0; count < resumeCount && !throttled.isEmpty(); count++) {
-            throttled.remove().setThrottled(false);
+            throttled.removeFirst().setThrottled(false);
         }
     }
 }

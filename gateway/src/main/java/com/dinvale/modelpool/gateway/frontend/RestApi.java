@@ -5,10 +5,11 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.api.proto.inference.ModelStatisticsResponse;
 import com.dinvale.modelpool.api.proto.inference.RepositoryIndexResponse;
+import com.dinvale.modelpool.core.routing.Router;
+import com.dinvale.modelpool.gateway.frontend.MetadataCall.Kind;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
 import com.dinvale.modelpool.transport.TlsCredentials;
-import com.dinvale.modelpool.transport.http.Http2Exchange;
 import com.dinvale.modelpool.transport.http.HttpCall;
 import com.dinvale.modelpool.transport.http.HttpHandler;
 import com.dinvale.modelpool.transport.http.HttpHead;
@@ -16,6 +17,7 @@ import com.dinvale.modelpool.transport.http.ServerExchange;
 import com.dinvale.modelpool.transport.http.StreamedResponse;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -31,6 +33,8 @@ final class RestApi {
     static final String JSON_LENGTH_HEADER = "Inference-Header-Content-Length";
     private static final AsciiString JSON_LENGTH_NAME =
             AsciiString.of(JSON_LENGTH_HEADER).toLowerCase();
+    private static final ModelPath STATISTICS_PATH = new ModelPath("stats", "", "");
+
     private final ClientConnection client;
     private final FrontendState state;
     private final HttpHandler endpoints;
@@ -57,7 +61,7 @@ final class RestApi {
         RequestHeaders headers = RequestHeaders.parseHead(head);
         ModelPath modelPath = findModelPath(head.getTarget());
         if (modelPath == null || !modelPath.action().equals("infer")) {
-            answerRequest(head, modelPath, headers.clientKey(), createWriter(exchange));
+            answerRequest(head, modelPath, headers.clientKey(), exchange);
             return;
         }
         if (!HttpMethod.POST.asciiName().contentEquals(head.getMethod())) {
@@ -77,15 +81,6 @@ final class RestApi {
         call.startBody(bodyBytes < 0 ? RequestBody.UNKNOWN_LENGTH : bodyBytes, compression);
     }
 
-    private Consumer<RestReply> createWriter(ServerExchange exchange) {
-        if (exchange instanceof Http2Exchange stream) {
-            RestMetadataCall call = new RestMetadataCall(client, stream);
-            stream.setListener(call);
-            return call::writeReply;
-        }
-        return reply -> reply.writeTo(exchange);
-    }
-
     private static int parseJsonLength(CharSequence text) {
         try {
             int length = Integer.parseUnsignedInt(text, 0, text.length(), 10);
@@ -103,28 +98,40 @@ final class RestApi {
                 : client.getLoop().restReplies.encodeFailure(failure);
     }
 
-    /** Answers a request for metadata, health or metrics. {@code writer} gets the reply later. */
+    /** Starts the call of a request for metadata, health or metrics. */
     private void answerRequest(
-            HttpHead head, @Nullable ModelPath modelPath, @Nullable String clientKey, Consumer<RestReply> writer) {
+            HttpHead head, @Nullable ModelPath modelPath, @Nullable String clientKey, ServerExchange exchange) {
         HttpMethod method = HttpMethod.valueOf(head.getMethod().toString());
         QueryStringDecoder decodedUri = new QueryStringDecoder(head.getTarget().toString());
         String path = decodedUri.rawPath();
         if (path.equals("/v2/repository/index")) {
-            client.queryBackend(() -> encodeAnswer(ModelRepository.listIndex(state, clientKey, false)), writer);
+            new RestMetadataCall(client, exchange, Kind.LISTING, clientKey)
+                    .answerWith(QueryQueue.Source.fromSupplier(
+                            () -> encodeAnswer(ModelRepository.listIndex(state, clientKey, false))));
         } else if (path.startsWith("/v2/repository/models/")) {
-            client.queryBackend(() -> encodeAnswer(new GrpcMethod.Refusal(ModelRepository.CONTROL_REFUSAL)), writer);
+            MetadataReservation.writeFailure(
+                    client, exchange, client.getLoop().restReplies.encodeFailure(ModelRepository.CONTROL_REFUSAL));
         } else if (modelPath == null && !path.equals("/v2") && !path.equals("/v2/")) {
-            callEndpoints(method, decodedUri, writer);
+            new RestMetadataCall(client, exchange, Kind.HEALTH, null).answerWith(callEndpoints(method, decodedUri));
         } else if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
-            client.awaitBackend(receiver -> answerMetadata(modelPath, clientKey, receiver), writer);
+            new RestMetadataCall(
+                            client,
+                            exchange,
+                            isStatisticsListing(modelPath) ? Kind.LISTING : Kind.DESCRIPTION,
+                            clientKey)
+                    .answerWith(receiver -> answerMetadata(modelPath, clientKey, receiver));
         } else {
             throw HttpStatusException.createMethodNotAllowed(
                     "GET, HEAD", path + " takes GET, not " + method + "; inference is at /v2/models/NAME/infer");
         }
     }
 
-    /** Called on the routing loop. */
-    private void answerMetadata(
+    private boolean isStatisticsListing(@Nullable ModelPath modelPath) {
+        return STATISTICS_PATH.equals(modelPath) && !state.backend.getPolicy().hasModel("stats");
+    }
+
+    /** Implements a {@link QueryQueue.Source}. */
+    private Runnable answerMetadata(
             @Nullable ModelPath modelPath, @Nullable String clientKey, Consumer<RestReply> receiver) {
         Consumer<@Nullable Failure> onChecked = failure -> receiver.accept(encodeMetadata(modelPath, failure));
         if (modelPath == null) {
@@ -132,14 +139,14 @@ final class RestApi {
         } else if (modelPath.action().equals("stats")) {
             receiver.accept(encodeAnswer(
                     ModelRepository.listStatistics(state, clientKey, modelPath.modelName(), modelPath.version())));
-        } else if (modelPath.equals(new ModelPath("stats", "", ""))
-                && !state.backend.getPolicy().hasModel("stats")) {
+        } else if (isStatisticsListing(modelPath)) {
             receiver.accept(encodeAnswer(ModelRepository.listStatistics(state, clientKey, "", "")));
         } else if (modelPath.action().equals("ready")) {
             onChecked.accept(Metadata.checkModel(state, clientKey, modelPath.modelName(), modelPath.version()));
         } else {
-            Metadata.awaitModel(state, clientKey, modelPath.modelName(), modelPath.version(), onChecked);
+            return Metadata.awaitModel(state, clientKey, modelPath.modelName(), modelPath.version(), onChecked);
         }
+        return Router.NO_WAIT;
     }
 
     private RestReply encodeMetadata(@Nullable ModelPath modelPath, @Nullable Failure failure) {
@@ -169,27 +176,27 @@ final class RestApi {
         };
     }
 
-    private void callEndpoints(HttpMethod method, QueryStringDecoder uri, Consumer<RestReply> writer) {
+    private QueryQueue.Source<RestReply> callEndpoints(HttpMethod method, QueryStringDecoder uri) {
         HttpCall call = new HttpCall(
                 method,
                 uri,
                 EmptyHttpHeaders.INSTANCE,
                 ByteBuffer.allocate(0),
                 TlsCredentials.findPeerRole(client.channel));
-        endpoints
-                .handleOrFail(call, state.routingLoop.loop)
-                .thenAcceptAsync(
-                        response -> {
-                            String contentType = response.headers().get(HttpHeaderNames.CONTENT_TYPE);
-                            RestReply reply = new RestReply(
-                                    response.status().code(),
-                                    contentType,
-                                    List.of(),
-                                    ByteBufUtil.getBytes(response.content()));
-                            reply.chunks = response instanceof StreamedResponse streamed ? streamed.getChunks() : null;
-                            response.release();
-                            writer.accept(reply);
-                        },
-                        client);
+        return receiver -> {
+            endpoints
+                    .handleOrFail(call, Runnable::run)
+                    .thenAccept(response -> receiver.accept(convertResponse(response)));
+            return Router.NO_WAIT;
+        };
+    }
+
+    private static RestReply convertResponse(FullHttpResponse response) {
+        String contentType = response.headers().get(HttpHeaderNames.CONTENT_TYPE);
+        RestReply reply = new RestReply(
+                response.status().code(), contentType, List.of(), ByteBufUtil.getBytes(response.content()));
+        reply.chunks = response instanceof StreamedResponse streamed ? streamed.getChunks() : null;
+        response.release();
+        return reply;
     }
 }

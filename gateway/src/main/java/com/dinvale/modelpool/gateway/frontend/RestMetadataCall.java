@@ -1,51 +1,56 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.transport.http.Http1ServerConnection;
 import com.dinvale.modelpool.transport.http.Http2Exchange;
-import com.dinvale.modelpool.transport.http.RequestListener;
+import com.dinvale.modelpool.transport.http.ServerExchange;
+import com.dinvale.modelpool.transport.http.StreamedResponse;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
-/** A REST request for health or metadata on an HTTP/2 stream, whose reply may wait for a window. Its body is ignored. */
-final class RestMetadataCall implements RequestListener {
-    private final ClientConnection client;
-    private final Http2Exchange exchange;
-    private final MetadataReservation reservation;
-    private final long arrivalNanos;
+/** A REST request for health, metadata or metrics, on either HTTP version. Its body is ignored. */
+final class RestMetadataCall extends MetadataCall {
+    private final ServerExchange exchange;
+    private final boolean reservesReply;
 
-    RestMetadataCall(ClientConnection client, Http2Exchange exchange) {
-        this.client = client;
+    RestMetadataCall(ClientConnection client, ServerExchange exchange, Kind kind, @Nullable String clientKey) {
+        super(client, exchange, kind, clientKey);
         this.exchange = exchange;
-        reservation = new MetadataReservation(client);
-        arrivalNanos = client.getNanos();
+        // An operator needs the metrics most when the buffers are full, and an HTTP/1.1 connection has one reply at a
+        // time.
+        reservesReply = kind != Kind.HEALTH || exchange instanceof Http2Exchange;
     }
 
-    void writeReply(RestReply reply) {
-        if (exchange.isAborted()) {
+    /** Starts the call, and answers it with the reply of {@code source}. */
+    void answerWith(QueryQueue.Source<RestReply> source) {
+        if (start()) {
+            submitQuery(source, this::writeReply);
+        }
+    }
+
+    private void writeReply(RestReply reply) {
+        if ((reservesReply && !reserveOrEnd(reply.body.length)) || !markEnded()) {
             return;
         }
-        Failure refusal = reservation.addBytes(reply.body.length);
-        if (refusal != null) {
-            MetadataReservation.writeFailure(
-                    client, exchange, client.getLoop().restReplies.encodeFailure(refusal));
+        StreamedResponse.ChunkSource chunks = reply.chunks;
+        if (chunks == null) {
+            exchange.writeReply(reply.headers, wrapReply(reply.body), null);
         } else {
-            reply.writeTo(exchange);
+            ((Http1ServerConnection.Exchange) exchange).writeStreamedReply(reply.headers, reply.body, () -> {
+                restartTransferTimeout();
+                return chunks.readChunk();
+            });
         }
+    }
+
+    @Override
+    void writeFailure(Failure failure) {
+        MetadataReservation.writeFailure(
+                client, exchange, client.getLoop().restReplies.encodeFailure(failure));
     }
 
     @Override
     public void readBody(ByteBuf data, boolean last) {
         client.recordRefusalRead(data.isReadable());
-    }
-
-    @Override
-    public void checkTimeout(long nowNanos) {
-        if (nowNanos - arrivalNanos > client.state.tuning.transferTimeoutNanos()) {
-            exchange.abort();
-        }
-    }
-
-    @Override
-    public void close() {
-        reservation.release();
     }
 }

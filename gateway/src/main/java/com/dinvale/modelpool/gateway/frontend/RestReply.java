@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.gateway.frontend;
 
-import com.dinvale.modelpool.transport.http.Http1ServerConnection;
 import com.dinvale.modelpool.transport.http.ServerExchange;
 import com.dinvale.modelpool.transport.http.StreamedResponse;
 import io.netty.buffer.Unpooled;
@@ -39,10 +38,6 @@ final class RestReply {
     }
 
     void writeTo(ServerExchange exchange) {
-        if (chunks == null) {
-            exchange.writeReply(headers, Unpooled.wrappedBuffer(body), null);
-        } else {
-            ((Http1ServerConnection.Exchange) exchange).writeStreamedReply(headers, body, chunks);
-        }
+        exchange.writeReply(headers, Unpooled.wrappedBuffer(body), null);
     }
 }

@@ -37,6 +37,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -62,6 +65,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     final AtomicInteger announcedResultCount = new AtomicInteger();
     final AtomicInteger sentResultCount = new AtomicInteger();
     final Queue<Runnable> heldReplies = new ConcurrentLinkedQueue<>();
+    final Set<Runnable> signatureWaits = ConcurrentHashMap.newKeySet();
     final FrontendState state;
     final Frontend frontend;
     volatile long lastTimeoutNanos;
@@ -77,6 +81,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
 
     volatile boolean failingAttempts;
     volatile boolean holdsEveryModel;
+    volatile boolean holdsSignatureWaits;
     /** Ends each wait for a signature, in a later event. */
     volatile Failure signatureRefusal;
     /** If set, what threads other than the routing loop read, as just before that loop applies a newer policy. */
@@ -131,6 +136,17 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
         policy = new PolicySnapshot(next.build());
     }
 
+    void addModels(int modelCount) {
+        Policy.Builder next = policy.toPolicy().toBuilder().setRevision(policy.getRevision() + 1);
+        for (int index = 0; index < modelCount; index++) {
+            next.addModelsBuilder()
+                    .setName("model-" + index)
+                    .setActiveDigest(DIGEST)
+                    .addApproved(ApprovedArtifact.newBuilder().setDigest(DIGEST));
+        }
+        policy = new PolicySnapshot(next.build());
+    }
+
     void setDeadline(Duration deadline) {
         Policy.Builder next = policy.toPolicy().toBuilder().setRevision(policy.getRevision() + 1);
         next.getModelsBuilderList().forEach(model -> model.setDeadlineNanos(deadline.toNanos()));
@@ -167,6 +183,19 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
         }
     }
 
+    /** Runs {@code action} for each connection on its loop, and waits for that. */
+    void visitConnections(Consumer<ClientConnection> action) {
+        for (ClientConnection connection : state.connections) {
+            CompletableFuture.runAsync(() -> action.accept(connection), connection)
+                    .join();
+        }
+    }
+
+    /** Applies the timeouts as if {@code offset} had passed. */
+    void sweepAfter(Duration offset) {
+        visitConnections(connection -> connection.sweep(System.nanoTime() + offset.toNanos()));
+    }
+
     void releaseHeldCalls() {
         for (Runnable reply = heldReplies.poll(); reply != null; reply = heldReplies.poll()) {
             loop.execute(reply);
@@ -178,7 +207,15 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
                 "no call, stream or reserved byte",
                 () -> state.countOpenCalls() == 0
                         && state.openStreamCount.get() == 0
-                        && state.budget.getReservedBytes() == 0);
+                        && state.budget.getReservedBytes() == 0
+                        && countPermits() == 0);
+    }
+
+    int countPermits() {
+        return state.streamPermits.getHeldCount()
+                + Arrays.stream(MetadataCall.Kind.values())
+                        .mapToInt(kind -> state.getMetadataLimit(kind).permits().getHeldCount())
+                        .sum();
     }
 
     @Override
@@ -304,8 +341,14 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     }
 
     @Override
-    public void awaitSignature(String modelName, String digest, Consumer<Failure> onEnded) {
-        loop.execute(() -> onEnded.accept(signatureRefusal));
+    public Runnable awaitSignature(String modelName, String digest, Consumer<Failure> onEnded) {
+        Runnable end = () -> onEnded.accept(signatureRefusal);
+        if (holdsSignatureWaits) {
+            signatureWaits.add(end);
+        } else {
+            loop.execute(end);
+        }
+        return () -> signatureWaits.remove(end);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.transport.ArrivalTimes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One HTTP/1.1 connection of a server. It handles one request at a time: pipelined bytes stay undecoded, and stop
- * further reads, until the previous reply has been written.
+ * further reads, until the previous reply has been written. If they do not fit, that reply is the last.
  */
 public final class Http1ServerConnection extends HttpRequestDecoder implements ServerConnection {
     /** The limit on the request line of the inference protocol. */
@@ -44,18 +45,24 @@ public final class Http1ServerConnection extends HttpRequestDecoder implements S
     /** A large reply is written, and encrypted, in parts of this size, one per loop iteration. */
     private static final int WRITE_BYTES = 256 << 10;
 
+    /** How far a read may reach beyond the current request of a client that pipelines. */
+    private static final int READ_AHEAD_BYTES = UndecodedInput.GUARANTEED_BYTES / 2;
+
     private final Channel channel;
     private final HttpService service;
     private final HeaderCountLimit headerLimit;
     private final HalfCloseHandler halfClose;
     private final LingeringClose lingeringClose;
     private final Http1HeadEncoder headEncoder = new Http1HeadEncoder();
+    private final UndecodedInput undecoded = new UndecodedInput();
     private final List<Object> parts = new ArrayList<>(2);
 
     /** Set until the body is read and the reply is written. */
     private @Nullable Exchange current;
 
     private boolean decoding;
+    private boolean pipelining;
+    private boolean inputDiscarded;
     private boolean inputEnded;
     private boolean retired;
 
@@ -77,16 +84,76 @@ public final class Http1ServerConnection extends HttpRequestDecoder implements S
     @Override
     public void install() {
         channel.pipeline().addLast(halfClose, this);
+        ArrivalTimes.setReadLimit(channel, this::getMaxReadBytes);
+    }
+
+    /** Leaves pipelined requests in the socket, where they take no memory of this process. */
+    private int getMaxReadBytes() {
+        if (!undecoded.isEmpty() || inputDiscarded || isClosing()) {
+            // The bytes are discarded, or the client has closed, after which Netty reads them all anyway.
+            return Integer.MAX_VALUE;
+        }
+        Exchange exchange = current;
+        if (exchange == null) {
+            return pipelining ? READ_AHEAD_BYTES : Integer.MAX_VALUE;
+        }
+        return Math.clamp(canDecode() ? exchange.remainingBodyBytes : 0, 0, Integer.MAX_VALUE / 2) + READ_AHEAD_BYTES;
+    }
+
+    private boolean canDecode() {
+        return current == null || (current.receiving && !current.paused);
+    }
+
+    private boolean hasUndecodedInput() {
+        return !undecoded.isEmpty() || actualReadableBytes() > 0;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        if (undecoded.isEmpty()) {
+            super.channelRead(context, message);
+            return;
+        }
+        ByteBuf input = (ByteBuf) message;
+        try {
+            if (!undecoded.tryAppend(input)) {
+                discardInput();
+            }
+        } finally {
+            input.release();
+        }
+        while (!undecoded.isEmpty() && canDecode()) {
+            super.channelRead(context, undecoded.takeChunk());
+        }
+        undecoded.shrinkReservation();
+    }
+
+    /** Ends the connection after the current reply. HTTP lets a client repeat the pipelined requests, none of which has started. */
+    private void discardInput() {
+        inputDiscarded = true;
+        undecoded.clear();
+        if (current == null) {
+            closeAfterDelivery();
+        } else if (current.receiving) {
+            channel.close();
+        } else {
+            current.keepAlive = false;
+        }
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) throws Exception {
-        if (isClosing()) {
+        if (isClosing() || inputDiscarded) {
             input.skipBytes(input.readableBytes());
             return;
         }
-        if (current != null && (!current.receiving || current.paused)) {
+        if (!canDecode()) {
+            pipelining = true;
             service.setBlocked(true);
+            if (!undecoded.tryPrepend(input)) {
+                input.skipBytes(input.readableBytes());
+                discardInput();
+            }
             return;
         }
         decoding = true;
@@ -119,7 +186,7 @@ public final class Http1ServerConnection extends HttpRequestDecoder implements S
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
-            service.execute(this::readBufferedInput);
+            service.scheduleRead(this::readBufferedInput);
         }
     }
 
@@ -145,6 +212,7 @@ public final class Http1ServerConnection extends HttpRequestDecoder implements S
                             "malformed HTTP request: " + error.getMessage()));
         } else if (part instanceof HttpContent content) {
             exchange.receiving = !(content instanceof LastHttpContent);
+            exchange.remainingBodyBytes -= content.content().readableBytes();
             if (exchange.listener != null) {
                 exchange.listener.readBody(content.content(), !exchange.receiving);
             } else if (content.content().isReadable()) {
@@ -175,20 +243,21 @@ public final class Http1ServerConnection extends HttpRequestDecoder implements S
         headerLimit.reset();
         if (!exchange.keepAlive) {
             closeAfterDelivery();
-        } else if (!decoding && (actualReadableBytes() > 0 || inputEnded)) {
-            service.execute(this::readBufferedInput);
+        } else if (!decoding && (hasUndecodedInput() || inputEnded)) {
+            service.scheduleRead(this::readBufferedInput);
         } else if (!decoding) {
             service.onWritten();
         }
     }
 
     private void readBufferedInput() {
-        service.setBlocked(false);
         // The TLS handler would not pass an empty buffer on.
         ChannelHandlerContext previous = channel.pipeline().context(halfClose);
         if (previous != null) {
             previous.fireChannelRead(Unpooled.EMPTY_BUFFER);
         }
+        service.setBlocked(!undecoded.isEmpty() && !isClosing());
+        service.onReadComplete();
         Exchange exchange = current;
         if (!inputEnded || (exchange != null && exchange.paused)) {
             return;
@@ -220,7 +289,7 @@ public final class Http1ServerConnection extends HttpRequestDecoder implements S
             active = true;
             current.listener.checkTimeout(nowNanos);
         }
-        boolean idle = current == null && actualReadableBytes() == 0;
+        boolean idle = current == null && !hasUndecodedInput();
         if (active) {
             active = false;
             lastActiveNanos = nowNanos;
@@ -228,6 +297,11 @@ public final class Http1ServerConnection extends HttpRequestDecoder implements S
                 > (idle ? idleTimeoutNanos : Math.min(idleTimeoutNanos, transferTimeoutNanos))) {
             channel.close();
         }
+    }
+
+    @Override
+    public void restartIdleTimeout() {
+        active = true;
     }
 
     /** The next reply has {@code Connection: close}. */
@@ -240,7 +314,7 @@ public final class Http1ServerConnection extends HttpRequestDecoder implements S
     public void closeForShutdown() {
         if (current != null && current.listener != null) {
             current.listener.failForShutdown();
-        } else if (current == null && actualReadableBytes() == 0) {
+        } else if (current == null && !hasUndecodedInput()) {
             closeAfterDelivery();
         }
     }
@@ -257,6 +331,7 @@ public final class Http1ServerConnection extends HttpRequestDecoder implements S
 
     @Override
     public void closeRequests() {
+        undecoded.clear();
         if (current != null) {
             current.closeListener();
         }
@@ -278,6 +353,7 @@ public final class Http1ServerConnection extends HttpRequestDecoder implements S
         private final boolean http10;
         private final boolean headOnly;
         private @Nullable RequestListener listener;
+        private long remainingBodyBytes;
         private boolean keepAlive;
         private boolean continueAwaited;
         private boolean receiving = true;
@@ -290,6 +366,8 @@ public final class Http1ServerConnection extends HttpRequestDecoder implements S
             http10 = request.protocolVersion().equals(HttpVersion.HTTP_1_0);
             headOnly = request.method().equals(HttpMethod.HEAD);
             continueAwaited = HttpUtil.is100ContinueExpected(request);
+            remainingBodyBytes =
+                    request.decoderResult().isSuccess() ? HttpUtil.getContentLength(request, Long.MAX_VALUE) : 0;
         }
 
         @Override
@@ -332,7 +410,7 @@ public final class Http1ServerConnection extends HttpRequestDecoder implements S
                 return false;
             }
             replyStarted = true;
-            boolean hasPipelinedRequest = !receiving && actualReadableBytes() > 0;
+            boolean hasPipelinedRequest = !receiving && hasUndecodedInput();
             // A client that is refused instead of getting 100 Continue may or may not send its body.
             keepAlive &= (!retired || hasPipelinedRequest) && !(continueAwaited && receiving);
             resumeBody();

@@ -22,6 +22,9 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
     /** Whether the last frame of the reply has been passed to the socket. */
     boolean replyWritten;
 
+    /** When the connection ends a stream that is still open after its reply or its reset; 0 if that is not scheduled. */
+    long closeDueNanos;
+
     private final Http2ServerConnection connection;
     private @Nullable Runnable closeTask;
     private long bodyBytes = Long.MAX_VALUE;
@@ -165,9 +168,14 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
         connection.writeHeaders(this, trailers, true);
     }
 
-    /** Resets the stream in a way that tells the client that it may repeat the request. */
-    public void refuseStream() {
-        connection.resetStream(this, Http2Error.REFUSED_STREAM);
+    /** Forgets a stream whose whole reply has been encoded, and stops its upload at once. */
+    public void closeIfReplied() {
+        if (isOutputComplete()) {
+            if (!isInputEnded()) {
+                connection.resetStream(this, Http2Error.NO_ERROR);
+            }
+            connection.closeStream(this);
+        }
     }
 
     @Override
@@ -179,11 +187,14 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
         endUpload();
         RequestListener closing = listener;
         listener = null;
-        if (closing != null) {
-            closing.close();
-        }
-        if (closeTask != null) {
-            closeTask.run();
+        try {
+            if (closing != null) {
+                closing.close();
+            }
+        } finally {
+            if (closeTask != null) {
+                closeTask.run();
+            }
         }
     }
 }

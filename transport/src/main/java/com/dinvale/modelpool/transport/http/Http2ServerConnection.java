@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.transport.http;
 
+import com.dinvale.modelpool.api.Outcome;
+import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.http2.Http2Endpoint;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -10,15 +12,21 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One HTTP/2 connection of a server. A stream stays open until its reply has been passed to the socket. */
 public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> implements ServerConnection {
     public static final int MAX_STREAMS = 4096;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Http2ServerConnection.class);
 
     /** Flow control holds back only DATA frames, so a client that lets other frames accumulate is no longer read. */
     private static final int MAX_UNWRITTEN_BYTES = 128 << 10;
@@ -38,6 +46,9 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
     /** How long a reset may wait for its turn. A full socket takes more only after the client has read about 2 MB. */
     private static final long RESET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+    /** The timer for both delays visits all streams, so it runs at most once in this time. */
+    private static final long MIN_TIMER_PERIOD_NANOS = RESET_DELAY_NANOS / 4;
+
     private static final int NO_GOAWAY = -1;
 
     final HttpService service;
@@ -45,6 +56,7 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
 
     private final Channel channel;
     private final int initialWindowBytes;
+    private final int maxHeaderBytes;
     private final LingeringClose lingeringClose;
     private final Http2Retirement retirement = new Http2Retirement();
     private final AtomicInteger totalStreamCount;
@@ -55,6 +67,10 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
     /** The streams whose last frame is in the next write. */
     private @Nullable CompletedStreams completedStreams;
 
+    /** One timer serves the {@link Http2Exchange#closeDueNanos} of all streams, and ends with the connection. */
+    private @Nullable Future<?> closeTimer;
+
+    private long closeTimerDueNanos;
     private int goAwayStreamId = NO_GOAWAY;
     private long lastActiveNanos = System.nanoTime();
 
@@ -69,6 +85,7 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
         this.service = service;
         this.totalStreamCount = totalStreamCount;
         initialWindowBytes = settings.streamWindowBytes();
+        maxHeaderBytes = settings.maxHeaderBytes();
         lingeringClose = new LingeringClose(channel);
     }
 
@@ -112,7 +129,15 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
     @Override
     protected void onStreamError(Http2Exchange exchange, Http2Exception error) {
         if (error instanceof Http2Exception.HeaderListSizeException && !exchange.isStarted()) {
-            exchange.writeReply(new DefaultHttp2Headers().status("431"), Unpooled.EMPTY_BUFFER, null);
+            // The request's protocol is unknown, so the reply has the fields of both.
+            Reason reason = Reason.TOO_LARGE;
+            Http2Headers headers = new DefaultHttp2Headers()
+                    .status("431")
+                    .set(Outcome.OUTCOME_HEADER, reason.getOutcome().getHeaderValue())
+                    .set(Outcome.REASON_HEADER, reason.name())
+                    .setInt("grpc-status", reason.getGrpcStatus())
+                    .set("grpc-message", "the headers exceed " + maxHeaderBytes + " bytes");
+            exchange.writeReply(headers, Unpooled.EMPTY_BUFFER, null);
         } else {
             resetStream(exchange, error.error());
         }
@@ -126,7 +151,12 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
     @Override
     protected void onStreamClosed(Http2Exchange exchange) {
         retirement.recordClose();
-        exchange.release();
+        try {
+            exchange.release();
+        } catch (RuntimeException | Error e) {
+            // The connection's other streams must still be released.
+            LOG.error("cannot release the request of stream {}", exchange.getId(), e);
+        }
     }
 
     @Override
@@ -175,16 +205,53 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
     void abortExchange(Http2Exchange exchange) {
         if (!exchange.isAborted()) {
             resetStream(exchange, Http2Error.CANCEL);
-            scheduleTask(RESET_TIMEOUT_NANOS, () -> {
-                if (!exchange.isClosed()) {
-                    getContext().close();
-                }
-            });
+            scheduleClose(exchange, RESET_TIMEOUT_NANOS);
         }
     }
 
-    private void scheduleTask(long delayNanos, Runnable task) {
-        channel.eventLoop().schedule(() -> service.execute(task), delayNanos, TimeUnit.NANOSECONDS);
+    private void scheduleClose(Http2Exchange exchange, long delayNanos) {
+        if (!exchange.isClosed()) {
+            exchange.closeDueNanos = System.nanoTime() + delayNanos;
+            scheduleCloseTimer(exchange.closeDueNanos);
+        }
+    }
+
+    private void scheduleCloseTimer(long dueNanos) {
+        if (closeTimer == null || dueNanos - closeTimerDueNanos < 0) {
+            cancelCloseTimer();
+            closeTimerDueNanos = dueNanos;
+            closeTimer = channel.eventLoop()
+                    .schedule(
+                            () -> service.execute(this::closeDueStreams),
+                            Math.max(dueNanos - System.nanoTime(), MIN_TIMER_PERIOD_NANOS),
+                            TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void cancelCloseTimer() {
+        if (closeTimer != null) {
+            closeTimer.cancel(false);
+            closeTimer = null;
+        }
+    }
+
+    private void closeDueStreams() {
+        cancelCloseTimer();
+        long nowNanos = System.nanoTime();
+        for (Http2Exchange exchange : List.copyOf(getStreams())) {
+            if (exchange.closeDueNanos == 0 || exchange.isClosed()) {
+                continue;
+            }
+            if (exchange.closeDueNanos - nowNanos > 0) {
+                scheduleCloseTimer(exchange.closeDueNanos);
+            } else if (exchange.replyWritten) {
+                exchange.closeDueNanos = 0;
+                resetStream(exchange, Http2Error.NO_ERROR);
+            } else {
+                getContext().close();
+                return;
+            }
+        }
     }
 
     @Override
@@ -266,6 +333,11 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
     }
 
     @Override
+    public void restartIdleTimeout() {
+        active = true;
+    }
+
+    @Override
     public void closeForShutdown() {
         if (isClosing()) {
             return;
@@ -300,6 +372,7 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
 
     @Override
     public void closeRequests() {
+        cancelCloseTimer();
         closeStreams();
         reportStreamCount();
     }
@@ -317,7 +390,7 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
                     closeStream(exchange);
                 } else {
                     // Tells a client that is still sending to stop.
-                    scheduleTask(RESET_DELAY_NANOS, () -> resetStream(exchange, Http2Error.NO_ERROR));
+                    scheduleClose(exchange, RESET_DELAY_NANOS);
                 }
             }
             reportStreamCount();

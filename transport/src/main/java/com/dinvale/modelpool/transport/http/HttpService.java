@@ -9,6 +9,11 @@ public interface HttpService extends Executor {
     @Override
     void execute(Runnable task);
 
+    /** Like {@link #execute}, for a {@code task} that starts pipelined requests, which the service may delay as it would a read. */
+    default void scheduleRead(Runnable task) {
+        execute(task);
+    }
+
     /** The body follows through the exchange's {@link RequestListener}; without one it is discarded. */
     void startRequest(ServerExchange exchange, HttpHead head);
 

@@ -15,8 +15,8 @@ import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +35,36 @@ public final class InferenceStream implements RequestListener {
     /** The messages that a stream may have pending whatever the others do. */
     private static final int GUARANTEED_MESSAGES = 1;
 
+    /** The gateway's or the proxy's side of one stream. */
+    public interface Server {
+        /** Sets the listener of the exchange of one {@code message}, which gets the message with its prefix. */
+        void startCall(ServerExchange message);
+
+        /** Whether the stream must end after its pending replies, so that the client opens another elsewhere. */
+        boolean isDraining();
+
+        /** Whether the stream must end if it is idle, because other callers need what it holds. */
+        boolean isStreamShortage(long nowNanos);
+
+        /** Returns how long a write of replies may take, and after how long a stream without requests is idle. */
+        long getTransferTimeoutNanos();
+
+        /**
+         * Called periodically for a {@code reply} that waits for an earlier call, until it returns true. {@code receiver} may then
+         * get a copy that needs none of the buffers for which that call may wait, on the channel's thread.
+         */
+        default boolean tryOffloadReply(ByteBuf reply, Consumer<ByteBuf> receiver) {
+            return false;
+        }
+    }
+
     private final Http2Exchange stream;
-    private final Consumer<ServerExchange> callStarter;
-    private final BooleanSupplier draining;
+    private final Server server;
     private final ArrayDeque<Message> messages = new ArrayDeque<>();
+
+    /** Messages without a result. One that has to wait for an earlier reply keeps only its error's text. */
+    private final List<Message> failedMessages = new ArrayList<>(0);
+
     private final ByteBuf prefix = Unpooled.buffer(PREFIX_BYTES, PREFIX_BYTES);
 
     /** The message whose bytes are arriving. */
@@ -48,6 +74,15 @@ public final class InferenceStream implements RequestListener {
 
     /** How many of the first messages have their replies in the connection's buffers. */
     private int sendingCount;
+
+    /** The replies of those messages. */
+    private ByteBuf sendingReplies = Unpooled.EMPTY_BUFFER;
+
+    /** How many messages have replies that are not in the connection's buffers yet. */
+    private int waitingReplyCount;
+
+    /** The first check of the timeouts since a write of replies began or ended; 0 if there was none. */
+    private long waitStartNanos;
 
     private boolean sendScheduled;
 
@@ -62,6 +97,7 @@ public final class InferenceStream implements RequestListener {
         ByteBuf reply;
 
         boolean replied;
+        boolean offloaded;
 
         @Override
         public void setListener(RequestListener next) {
@@ -78,8 +114,22 @@ public final class InferenceStream implements RequestListener {
                 return;
             }
             replied = true;
-            reply = encodeReply(replyTrailers == null ? headers : replyTrailers, body);
+            Http2Headers lastHeaders = replyTrailers == null ? headers : replyTrailers;
+            if (body.readableBytes() >= PREFIX_BYTES
+                    && AsciiString.contentEquals(lastHeaders.get("grpc-status"), "0")) {
+                reply = encodeResult(body);
+            } else {
+                body.release();
+                reply = encodeError(lastHeaders);
+                failedMessages.add(this);
+            }
+            waitingReplyCount++;
             scheduleSend();
+        }
+
+        @Override
+        public int countWrittenBytes(ByteBuf body) {
+            return sendingReplies.readerIndex();
         }
 
         @Override
@@ -94,6 +144,19 @@ public final class InferenceStream implements RequestListener {
                 reply = null;
             }
             replied = true;
+            closeListener();
+        }
+
+        void replaceReply(ByteBuf copy) {
+            if (reply == null) {
+                copy.release();
+            } else {
+                reply.release();
+                reply = copy;
+            }
+        }
+
+        void closeListener() {
             RequestListener closing = listener;
             listener = null;
             if (closing != null) {
@@ -102,19 +165,13 @@ public final class InferenceStream implements RequestListener {
         }
     }
 
-    private InferenceStream(Http2Exchange stream, Consumer<ServerExchange> callStarter, BooleanSupplier draining) {
+    private InferenceStream(Http2Exchange stream, Server server) {
         this.stream = stream;
-        this.callStarter = callStarter;
-        this.draining = draining;
+        this.server = server;
     }
 
-    /**
-     * {@code callStarter} sets the listener of each message's exchange, which gets the message with its prefix. Once {@code
-     * draining}, the stream ends after its pending replies, so that the client opens another elsewhere.
-     */
-    public static void startStream(
-            Http2Exchange stream, Consumer<ServerExchange> callStarter, BooleanSupplier draining) {
-        stream.setListener(new InferenceStream(stream, callStarter, draining));
+    public static void startStream(Http2Exchange stream, Server server) {
+        stream.setListener(new InferenceStream(stream, server));
         stream.allowBody(/* critical= */ false);
         stream.writeMessage(
                 new DefaultHttp2Headers().status("200").set(HttpHeaderNames.CONTENT_TYPE, "application/grpc"),
@@ -126,9 +183,16 @@ public final class InferenceStream implements RequestListener {
         while (data.isReadable() && !stream.isAborted() && (incoming != null || trailers == null)) {
             if (incoming != null) {
                 passBytes(incoming, data.readSlice((int) Math.min(remainingBytes, data.readableBytes())));
+            } else if (!prefix.isReadable() && data.readableBytes() >= PREFIX_BYTES) {
+                // The call gets the prefix together with the bytes that name its model.
+                startMessage(data.getUnsignedInt(data.readerIndex() + 1));
             } else if (!prefix.writeBytes(data, Math.min(prefix.writableBytes(), data.readableBytes()))
                     .isWritable()) {
-                startMessage();
+                startMessage(prefix.getUnsignedInt(1));
+                if (incoming != null) {
+                    passBytes(incoming, prefix.slice());
+                    prefix.clear();
+                }
             }
         }
         if (last && (incoming != null || prefix.isReadable())) {
@@ -143,9 +207,9 @@ public final class InferenceStream implements RequestListener {
         }
     }
 
-    private void startMessage() {
+    private void startMessage(long messageBytes) {
         Http2ServerConnection connection = stream.getConnection();
-        if (draining.getAsBoolean()) {
+        if (server.isDraining()) {
             endForDrain();
         } else if (messages.size() >= Http2ServerConnection.MAX_STREAMS
                 || (messages.size() >= GUARANTEED_MESSAGES && connection.countServerStreams() > MAX_SERVER_STREAMS)) {
@@ -157,10 +221,8 @@ public final class InferenceStream implements RequestListener {
             messages.add(message);
             connection.addNestedStreams(1);
             incoming = message;
-            remainingBytes = PREFIX_BYTES + prefix.getUnsignedInt(1);
-            callStarter.accept(message);
-            passBytes(message, prefix.slice());
-            prefix.clear();
+            remainingBytes = PREFIX_BYTES + messageBytes;
+            server.startCall(message);
         }
     }
 
@@ -172,17 +234,21 @@ public final class InferenceStream implements RequestListener {
         }
     }
 
-    /** Converts the reply to a {@code ModelInfer} call, whose outcome is in {@code lastHeaders}. */
-    private static ByteBuf encodeReply(Http2Headers lastHeaders, ByteBuf body) {
-        if (body.readableBytes() < PREFIX_BYTES || !AsciiString.contentEquals(lastHeaders.get("grpc-status"), "0")) {
-            body.release();
-            String text = HeaderValues.decodeText(lastHeaders.get("grpc-message"));
-            byte[] error = ModelStreamInferResponse.newBuilder()
-                    .setErrorMessage(text.isEmpty() ? "the call has ended without a result" : text)
-                    .build()
-                    .toByteArray();
-            return Unpooled.buffer().writeByte(0).writeInt(error.length).writeBytes(error);
-        }
+    /** Converts the failure of a {@code ModelInfer} call, whose outcome is in {@code lastHeaders}. */
+    private static ByteBuf encodeError(Http2Headers lastHeaders) {
+        String text = HeaderValues.decodeText(lastHeaders.get("grpc-message"));
+        byte[] error = ModelStreamInferResponse.newBuilder()
+                .setErrorMessage(text.isEmpty() ? "the call has ended without a result" : text)
+                .build()
+                .toByteArray();
+        return Unpooled.buffer(PREFIX_BYTES + error.length)
+                .writeByte(0)
+                .writeInt(error.length)
+                .writeBytes(error);
+    }
+
+    /** Converts the result of a {@code ModelInfer} call, and takes ownership of {@code body}. */
+    private static ByteBuf encodeResult(ByteBuf body) {
         int length = body.skipBytes(PREFIX_BYTES).readableBytes();
         ByteBuf head = Unpooled.buffer(2 * PREFIX_BYTES + 1)
                 .writeByte(0)
@@ -205,6 +271,16 @@ public final class InferenceStream implements RequestListener {
 
     private void sendReplies() {
         sendScheduled = false;
+        writeNextReplies();
+        for (Message message : failedMessages) {
+            if (message.reply != null) {
+                message.closeListener();
+            }
+        }
+        failedMessages.clear();
+    }
+
+    private void writeNextReplies() {
         if (sendingCount > 0 || stream.isOutputComplete()) {
             return;
         }
@@ -214,7 +290,11 @@ public final class InferenceStream implements RequestListener {
             }
             return;
         }
-        if (messages.element().reply == null) {
+        Message oldest = messages.element();
+        if (oldest.reply == null) {
+            if (waitingReplyCount > 0 && oldest.listener != null) {
+                oldest.listener.prioritizeReply();
+            }
             return;
         }
         // The calls keep their reservations until the connection has let go of their replies.
@@ -232,15 +312,20 @@ public final class InferenceStream implements RequestListener {
             replies.addComponent(true, message.reply);
             message.reply = null;
             sendingCount++;
+            waitingReplyCount--;
         }
+        sendingReplies = replies;
+        waitStartNanos = 0;
         stream.getConnection().writeData(stream, replies, false);
     }
 
     private void onRepliesSent() {
+        sendingReplies = Unpooled.EMPTY_BUFFER;
+        waitStartNanos = 0;
         for (; sendingCount > 0 && !messages.isEmpty(); sendingCount--) {
             messages.remove().close();
         }
-        sendReplies();
+        writeNextReplies();
     }
 
     private void endForDrain() {
@@ -260,13 +345,26 @@ public final class InferenceStream implements RequestListener {
 
     @Override
     public void checkTimeout(long nowNanos) {
-        if (draining.getAsBoolean()) {
+        if (server.isDraining()) {
             endForDrain();
         }
+        if (waitStartNanos == 0) {
+            waitStartNanos = nowNanos;
+        } else if (nowNanos - waitStartNanos > server.getTransferTimeoutNanos()) {
+            if (sendingCount > 0) {
+                stream.abort();
+            } else if (messages.isEmpty() && server.isStreamShortage(nowNanos)) {
+                endStream(Reason.NO_CAPACITY, "this server is short of streams, so it ends the idle ones");
+            }
+        }
+        boolean awaitsCall = false;
         for (Message message : List.copyOf(messages)) {
+            awaitsCall |= !message.replied;
             // A reply that waits for an earlier one is not the client's delay.
             if (message.listener != null && message.reply == null) {
                 message.listener.checkTimeout(nowNanos);
+            } else if (awaitsCall && message.reply != null && !message.offloaded) {
+                message.offloaded = server.tryOffloadReply(message.reply, message::replaceReply);
             }
         }
     }

@@ -11,6 +11,9 @@ public interface RequestListener {
     /** The chunked encoding of an HTTP/1.1 body is invalid. Ends the request with {@code failure} unless it has a reply. */
     default void refuseBody(Failure failure) {}
 
+    /** Later replies of the same stream hold buffers until this request has its reply. May be repeated. */
+    default void prioritizeReply() {}
+
     /** Called periodically. */
     default void checkTimeout(long nowNanos) {}
 

@@ -11,6 +11,9 @@ public interface ServerConnection {
      */
     void checkTimeouts(long nowNanos, long idleTimeoutNanos, long transferTimeoutNanos);
 
+    /** The server has not been reading the connection, so a request may wait in its socket. */
+    void restartIdleTimeout();
+
     /** Asks the client to send its next requests on another connection. Repeated periodically. */
     void retireConnection(boolean serverExits);
 

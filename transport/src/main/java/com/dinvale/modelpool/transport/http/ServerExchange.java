@@ -16,10 +16,15 @@ public interface ServerExchange {
     void allowBody(boolean critical);
 
     /**
-     * Writes the whole reply, and takes ownership of {@code body}, whose reader index shows how far it has been written.
+     * Writes the whole reply, and takes ownership of {@code body}.
      * {@code headers} must not change afterwards. HTTP/1.1 has no {@code trailers}.
      */
     void writeReply(Http2Headers headers, ByteBuf body, @Nullable Http2Headers trailers);
+
+    /** Returns how much the connection has taken of the write that has the reply's {@code body}. */
+    default int countWrittenBytes(ByteBuf body) {
+        return body.readerIndex();
+    }
 
     /** Drops a reply that the client does not read. */
     void abort();

@@ -47,6 +47,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -87,6 +88,7 @@ class Http2ServerConnectionTest {
 
     private final class EchoService implements HttpService {
         final AtomicInteger startCount = new AtomicInteger();
+        final AtomicInteger taskCount = new AtomicInteger();
         final Channel channel;
         final Http2ServerConnection connection;
         final Map<String, Http2Headers> replyHeaders = new HashMap<>();
@@ -147,6 +149,7 @@ class Http2ServerConnectionTest {
 
         @Override
         public void execute(Runnable task) {
+            taskCount.incrementAndGet();
             loop.execute(task);
         }
     }
@@ -348,8 +351,49 @@ class Http2ServerConnectionTest {
     @Test
     void refusesAnEndlessHeaderBlock() throws Exception {
         addFrame(HEADERS, 0, 1, new byte[1000]);
-        addFrame(CONTINUATION, 0, 1, new byte[1000]);
-        assertThat(assertConnectionError(Http2Error.PROTOCOL_ERROR)).contains("exceeds 1280 bytes");
+        for (int count = 0; count < 16; count++) {
+            addFrame(CONTINUATION, 0, 1, new byte[16_384]);
+        }
+        assertThat(assertConnectionError(Http2Error.PROTOCOL_ERROR)).contains("exceeds 262144 bytes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {12_000, 200_000})
+    void oversizedHeaderBlockEndsOnlyItsStream(int valueBytes) throws Exception {
+        // More than the process has permits for, so each block must return its own.
+        for (int streamId = 1; streamId < 160; streamId += 4) {
+            byte[] block = encodeHeaders("/", "cookie", "~".repeat(valueBytes), "echo", "value-" + streamId);
+            for (int index = 0; index < block.length; index += 16_384) {
+                int endIndex = Math.min(block.length, index + 16_384);
+                addFrame(
+                        index == 0 ? HEADERS : CONTINUATION,
+                        (index == 0 ? END_STREAM : 0) | (endIndex == block.length ? END_HEADERS : 0),
+                        streamId,
+                        Arrays.copyOfRange(block, index, endIndex));
+            }
+            addRequest(streamId + 2, new byte[1], "echo", "value-" + streamId);
+            assertThat(exchangeFrames())
+                    .filteredOn(frame -> frame.type() == HEADERS)
+                    .extracting(frame -> frame.headers().status() + " "
+                            + frame.headers()
+                                    .get("modelpool-reason", frame.headers().get("echo", "")))
+                    .containsExactly("431 TOO_LARGE", "200 value-" + streamId);
+        }
+    }
+
+    @Test
+    void closedConnectionLeavesNoTimerForItsRefusedStreams() throws Exception {
+        for (int streamId = 1; streamId < 2 * MAX_STREAM_COUNT; streamId += 2) {
+            addFrame(HEADERS, END_HEADERS, streamId, encodeHeaders("/", "echo", "a".repeat(1024)));
+        }
+        CompletableFuture<Integer> taskCount = new CompletableFuture<>();
+        loop.execute(() -> {
+            sendFrames(1 << 20);
+            service.connection.closeRequests();
+            // A loop runs its timers in order, so this one follows those of the resets.
+            loop.getEventLoop().schedule(() -> taskCount.complete(service.taskCount.get()), 200, TimeUnit.MILLISECONDS);
+        });
+        assertThat(taskCount.join()).isZero();
     }
 
     @ParameterizedTest

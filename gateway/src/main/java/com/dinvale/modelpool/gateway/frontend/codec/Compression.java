@@ -2,12 +2,12 @@ package com.dinvale.modelpool.gateway.frontend.codec;
 
 import com.dinvale.modelpool.api.ErrorMessages;
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.IterativeGzipStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,7 @@ public enum Compression {
     public boolean inflate(ByteBuf source, ByteBuf target, int maxBytes) {
         InputStream compressed = new ByteBufInputStream(source.duplicate());
         try (InputStream input =
-                this == GZIP ? new GZIPInputStream(compressed, 4096) : new InflaterInputStream(compressed)) {
+                this == GZIP ? new IterativeGzipStream(compressed, 4096) : new InflaterInputStream(compressed)) {
             byte[] chunk = new byte[Math.min(COPY_BYTES, maxBytes)];
             for (int remaining = maxBytes; remaining > 0; ) {
                 int byteCount = input.read(chunk, 0, Math.min(chunk.length, remaining));
