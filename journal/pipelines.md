@@ -13,7 +13,7 @@ Reading one receipt of 68 kB took 20 calls and 43 MB of tensors from the client,
 | **The gateway that has the parent** (chosen) | The call returns on the dispatch link and becomes an ordinary call. The sender, the budget and the tree of calls are objects of one thread |
 
 Large inputs wait for admission and for a buffer of the gateway's budget, like a client's, and then use a payload link. A result's buffer is
-released when it is queued for the parent's worker, so results for a paused worker are bounded only by its open calls.
+released once the link to the parent's worker has written it ([at first when it was queued](bugs/child-results-outside-budget.md)).
 
 ## Waiting without a slot
 

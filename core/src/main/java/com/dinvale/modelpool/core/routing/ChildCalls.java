@@ -234,7 +234,14 @@ final class ChildCalls<P> {
         @Override
         public void onResult(String digest, P outputs, CallTrace trace) {
             resultBytes += route.host.getPayloadBytes(outputs);
-            session.sendMessage(createResult(""), outputs);
+            Runnable release = claimRelease;
+            claimRelease = null;
+            if (release == null) {
+                session.sendMessage(createResult(""), outputs);
+            } else {
+                // The result stays in memory for as long as the parent's worker does not read it.
+                route.host.lendPayload(outputs, lent -> session.sendMessage(createResult(""), lent), release);
+            }
             finishCall();
         }
 

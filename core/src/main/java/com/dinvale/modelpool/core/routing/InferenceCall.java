@@ -37,7 +37,7 @@ public interface InferenceCall<P> {
 
     /**
      * Claims memory for a call that this one makes to {@code modelName}. {@code onGranted} runs later, if at all. Returns
-     * the action that frees the memory, or stops waiting for it.
+     * the action that frees the memory, or stops waiting for it, which any thread may run.
      */
     default Runnable claimBuffer(String modelName, int byteCount, boolean critical, Runnable onGranted) {
         throw new UnsupportedOperationException("this call has no memory for calls of its own");

@@ -54,6 +54,19 @@ class PipelineTest {
     }
 
     @Test
+    void resultOfACallKeepsItsBufferUntilTheLinkHasWrittenIt() {
+        addModel(pool.addWorker(2), "child", Priority.STANDARD, 0, 5);
+        addPipeline(pool.addWorker(1), Priority.STANDARD, "child", "child");
+        pool.childResultBytes = 1 << 20;
+
+        assertThat(runRequest().hasResult()).isTrue();
+
+        assertThat(pool.claimedBytes).isEqualTo(2 << 20);
+        pool.payloadReturns.forEach(Runnable::run);
+        assertThat(pool.claimedBytes).isZero();
+    }
+
+    @Test
     void parentsWaitWithoutSlotsOrHedges() {
         ModelProcess child = addModel(pool.addWorker(16), "child", Priority.STANDARD, 0, 500);
         addPipeline(pool.addWorker(1), Priority.STANDARD, "child", "child");

@@ -41,11 +41,17 @@ final class VirtualPipeline implements ReplicaExecutor.Execution {
             waiting = true;
             completion.callModels(
                     models.stream()
-                            .map(model -> new ModelCall<>(model, "", pool.new Request(model, "", 0)))
+                            .map(model -> new ModelCall<>(model, "", createInputs(model)))
                             .toList(),
                     MAX_BATCH_COUNT,
                     this::recordOutcomes);
         });
+    }
+
+    private Request createInputs(String model) {
+        Request inputs = pool.new Request(model, "", 0);
+        inputs.resultBytes = pool.childResultBytes;
+        return inputs;
     }
 
     private void recordOutcomes(List<RequestOutcome<Request>> outcomes) {

@@ -49,6 +49,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Production routers and slot schedulers, joined by ordered links with delay, in virtual time. */
 final class VirtualPool {
+    /** The size of the results of a pipeline's calls. */
+    int childResultBytes = 2048;
+
+    /** What the calls of pipelines have claimed at their gateways. */
+    int claimedBytes;
+
+    /** Each one reports that a link has written a lent payload. */
+    final List<Runnable> payloadReturns = new ArrayList<>();
+
     static final long MILLISECOND = 1_000_000;
     static final long SECOND = 1_000_000_000;
     static final String DIGEST = "sha256:a";
@@ -246,6 +255,13 @@ final class VirtualPool {
         }
 
         @Override
+        public Runnable claimBuffer(String modelName, int byteCount, boolean critical, Runnable onGranted) {
+            claimedBytes += byteCount;
+            clock.schedule(0, onGranted);
+            return () -> claimedBytes -= byteCount;
+        }
+
+        @Override
         public void onResultReady(int resultBytes) {
             announcementCount++;
         }
@@ -352,6 +368,12 @@ final class VirtualPool {
         @Override
         public long computeChecksum(Request payload) {
             return payload.getChecksum();
+        }
+
+        @Override
+        public void lendPayload(Request payload, Consumer<Request> borrower, Runnable onReturned) {
+            borrower.accept(payload);
+            payloadReturns.add(onReturned);
         }
 
         @Override
