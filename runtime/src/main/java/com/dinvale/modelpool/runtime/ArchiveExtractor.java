@@ -14,6 +14,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32;
 
@@ -59,10 +60,46 @@ public final class ArchiveExtractor {
         return path;
     }
 
-    /** Returns whether {@code entry} is a hard link to its own name, as tar stores a file that it is given twice. */
-    boolean isRepetition(ArchiveEntry entry) {
-        return entry.type() == ArchiveEntry.Type.HARD_LINK
-                && resolveName(entry.name()).equals(resolveName(entry.linkTarget()));
+    /**
+     * Returns whether {@code entry} adds nothing to an earlier one of its name: tar stores a file that it is given twice as a
+     * hard link to its own name, and conda-pack as a second copy. It may read the entry's content.
+     */
+    boolean isRepetition(ArchiveEntry entry) throws IOException {
+        Path path = resolveName(entry.name());
+        return switch (entry.type()) {
+            case DIRECTORY -> false;
+            case HARD_LINK -> path.equals(resolveName(entry.linkTarget()));
+            case SYMBOLIC_LINK ->
+                Files.isSymbolicLink(path)
+                        && isRealPath(path.resolve("..").normalize())
+                        && Files.readSymbolicLink(path).equals(Path.of(entry.linkTarget()));
+            case FILE ->
+                Files.isRegularFile(path, NOFOLLOW_LINKS)
+                        && isRealPath(path)
+                        && Files.size(path) == entry.sizeBytes()
+                        && checkEqualContent(entry, path);
+        };
+    }
+
+    private static boolean isRealPath(Path path) throws IOException {
+        return path.toRealPath().equals(path);
+    }
+
+    /** Returns true, or throws, because a content that has been read cannot be extracted. */
+    private boolean checkEqualContent(ArchiveEntry entry, Path path) throws IOException {
+        try (InputStream content = entry.content().openStream();
+                InputStream existing = Files.newInputStream(path)) {
+            for (byte[] block; (block = content.readNBytes(buffer.length)).length > 0; ) {
+                if (!Arrays.equals(block, existing.readNBytes(block.length))) {
+                    throw createCollisionError(entry.name());
+                }
+            }
+        }
+        return true;
+    }
+
+    private static InvalidInputException createCollisionError(String name) {
+        return new InvalidInputException("the archive's entry '" + name + "' collides with another");
     }
 
     /** Returns the bytes that {@link #extractEntry} would write. */
@@ -92,13 +129,13 @@ public final class ArchiveExtractor {
             String name = existing.equals(path)
                     ? entry.name()
                     : directory.relativize(existing).toString();
-            throw new InvalidInputException("the archive's entry '" + name + "' collides with another", e);
+            throw createCollisionError(name);
         }
     }
 
     private Path resolveHardLink(ArchiveEntry entry) throws IOException {
         Path target = resolveName(entry.linkTarget());
-        if (!Files.isRegularFile(target, NOFOLLOW_LINKS) || !target.toRealPath().equals(target)) {
+        if (!Files.isRegularFile(target, NOFOLLOW_LINKS) || !isRealPath(target)) {
             throw new InvalidInputException("the archive's hard link '" + entry.name() + "' to '" + entry.linkTarget()
                     + "' does not name an earlier file");
         }

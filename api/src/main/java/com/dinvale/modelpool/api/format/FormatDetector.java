@@ -1,60 +1,69 @@
 package com.dinvale.modelpool.api.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dinvale.modelpool.api.InvalidInputException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the model in a file, a directory or an archive. In the last two, a file with a known name wins, the nearer to the top
- * the better, and only without one do the files' contents count. Hidden files, such as the metadata of macOS, never match.
+ * Finds the model in a file, a directory or an archive, for the command, the leader and the replica alike. In the last two, a
+ * file with a known name wins, and only without one do the files' contents count. The match nearest to the top wins, and then
+ * the one of the lowest {@link ModelFormat#getRank rank}. Hidden files, such as the metadata of macOS, never match.
  */
 public final class FormatDetector {
     /** Each may be a request to a store. */
     private static final int MAX_READ_FILES = 64;
 
-    /** An archive's files may lie in one top directory, so these two levels are equally near to its top. */
-    private static final int TOP_DEPTH = 2;
-
+    private static final String CLASS_FILE_NAME = "model.py";
     private static final Map<String, ModelFormat> FORMATS_BY_NAME = Map.of(
             "modelpool.json",
             ModelFormat.PROGRAM,
             ModelFormat.TRITON_CONFIG_NAME,
             ModelFormat.TRITON,
-            "model.py",
+            CLASS_FILE_NAME,
             ModelFormat.PYTHON_CLASS,
             "MLmodel",
             ModelFormat.MLFLOW);
 
-    /** {@code identity} is equal for the links to one file. */
-    private record Match(ModelFormat format, Path path, Path identity) {
-        int getDepth() {
-            return path.getNameCount();
-        }
+    /** How an MLmodel file names the source that MLflow has copied beside it. A long value continues on further lines. */
+    private static final Pattern MLFLOW_SOURCE =
+            Pattern.compile("model_code_path:\\s*+(?:[^\n]*+\n {6}){0,16}?(?:[^\n]*[/\\\\])?model\\.py\\b");
 
-        boolean hasDefaultName() {
-            return String.valueOf(path.getFileName()).startsWith("model.");
-        }
-    }
+    private static final Comparator<FileTree.Entry> ENTRY_ORDER = Comparator.comparingInt(
+                    (FileTree.Entry entry) -> entry.path().getNameCount())
+            .thenComparing(entry -> !hasDefaultName(entry))
+            .thenComparing(FileTree.Entry::path);
+    private static final Comparator<Match> MATCH_ORDER = Comparator.comparingInt(
+                    (Match match) -> match.entry().path().getNameCount())
+            .thenComparingInt(match -> match.format().getRank());
 
-    private final Map<ModelFormat, List<Match>> bestMatches = new EnumMap<>(ModelFormat.class);
+    private record Match(ModelFormat format, FileTree.Entry entry) {}
+
+    private final FileTree tree;
+
+    /** Each set has the first {@link #MAX_READ_FILES} in {@link #ENTRY_ORDER}, which bounds the memory. */
+    private final Map<ModelFormat, NavigableSet<FileTree.Entry>> namedEntries = new EnumMap<>(ModelFormat.class);
+
+    private final NavigableSet<FileTree.Entry> otherEntries = new TreeSet<>(ENTRY_ORDER);
     private final List<String> otherFiles = new ArrayList<>();
-    private boolean hasNameMatch;
-    private int readFileCount;
 
-    private FormatDetector() {}
+    private FormatDetector(FileTree tree) {
+        this.tree = tree;
+    }
 
     /** Throws {@link InvalidInputException} for a damaged archive. */
     public static Inspection inspectPath(Path path) throws IOException {
@@ -78,68 +87,45 @@ public final class FormatDetector {
                     type.getDescription(),
                     format == null ? List.of() : List.of(List.of(new DetectedModel(format, ""))));
         }
-        FormatDetector detector = new FormatDetector();
-        ArchiveReader.visitEntries(source, detector::addEntryName);
-        if (!detector.hasNameMatch) {
-            ArchiveReader.visitEntries(source, entry -> {
-                Path path = Path.of(entry.name()).normalize();
-                if (entry.type() == ArchiveEntry.Type.FILE && !isHidden(path)) {
-                    detector.addContent(path, path, entry.content());
-                }
-            });
-        }
-        return detector.createInspection(type.getDescription());
+        return inspectTree(new FileTree.Archive(source), type.getDescription());
     }
 
     /** {@code description} says what {@code directory} stands for, such as the archive that it was unpacked from. */
     public static Inspection inspectDirectory(Path directory, String description) throws IOException {
-        FormatDetector detector = new FormatDetector();
-        List<Path> files = new ArrayList<>();
-        Set<Path> visited = new HashSet<>(Set.of(directory.toRealPath()));
-        List<Path> level = List.of(directory);
-        for (int depth = 1; !level.isEmpty() && (depth <= TOP_DEPTH || !detector.hasNameMatch); depth++) {
-            List<Path> next = new ArrayList<>();
-            for (Path parent : level) {
-                for (Path child : listChildren(parent)) {
-                    Path path = directory.relativize(child);
-                    if (Files.isDirectory(child) && visited.add(child.toRealPath())) {
-                        next.add(child);
-                    } else if (Files.isRegularFile(child) && !isHidden(path)) {
-                        if (findFormat(path) != null) {
-                            detector.addName(path, child.toRealPath());
-                        } else if (files.size() < MAX_READ_FILES) {
-                            files.add(child);
-                        }
-                    }
-                }
+        return inspectTree(FileTree.ofDirectory(directory), description);
+    }
+
+    /** Inspects the archive that would have a copy of each of {@code filesByName}. */
+    public static Inspection inspectFiles(Map<String, Path> filesByName, String description) throws IOException {
+        return inspectTree(FileTree.ofFiles(filesByName), description);
+    }
+
+    private static Inspection inspectTree(FileTree tree, String description) throws IOException {
+        FormatDetector visible = new FormatDetector(tree);
+        // An archive's top directory may be anything that its files were packed from, so a hidden one is the last
+        // resort.
+        FormatDetector belowHiddenTop = new FormatDetector(tree);
+        tree.visitEntries(entry -> {
+            if (!isHidden(entry.path(), 1)) {
+                (isHidden(entry.path(), 0) ? belowHiddenTop : visible).addEntry(entry);
             }
-            level = next;
-        }
-        for (Path file : detector.hasNameMatch ? List.<Path>of() : files) {
-            detector.addContent(directory.relativize(file), file.toRealPath(), () -> Files.newInputStream(file));
-        }
-        return detector.createInspection(description);
+        });
+        List<Match> matches = visible.findMatches();
+        return visible.createInspection(description, matches.isEmpty() ? belowHiddenTop.findMatches() : matches);
     }
 
-    /** Links come last, so that a file is found under its own name. */
-    private static List<Path> listChildren(Path parent) throws IOException {
-        try (Stream<Path> children = Files.list(parent)) {
-            return children.sorted()
-                    .map(child -> Map.entry(child, Files.isSymbolicLink(child)))
-                    .sorted(Map.Entry.comparingByValue())
-                    .map(Map.Entry::getKey)
-                    .toList();
-        }
-    }
-
-    /** A hidden directory counts only as the top one, which may be anything that the files were packed from. */
-    private static boolean isHidden(Path path) {
-        for (int index = Math.min(1, path.getNameCount() - 1); index < path.getNameCount(); index++) {
+    /** Returns whether the file's name is hidden, or that of a directory from {@code firstIndex} of its path on. */
+    private static boolean isHidden(Path path, int firstIndex) {
+        for (int index = Math.min(firstIndex, path.getNameCount() - 1); index < path.getNameCount(); index++) {
             if (path.getName(index).toString().startsWith(".")) {
                 return true;
             }
         }
         return false;
+    }
+
+    private static boolean hasDefaultName(FileTree.Entry entry) {
+        return String.valueOf(entry.path().getFileName()).startsWith("model.");
     }
 
     private static @Nullable ModelFormat findFormat(Path path) {
@@ -151,58 +137,65 @@ public final class FormatDetector {
         return FORMATS_BY_NAME.get(name);
     }
 
-    private void addEntryName(ArchiveEntry entry) {
-        Path path = Path.of(entry.name()).normalize();
-        if (entry.type() != ArchiveEntry.Type.DIRECTORY && !isHidden(path)) {
-            boolean link = entry.type() == ArchiveEntry.Type.SYMBOLIC_LINK;
-            addName(path, link ? path.resolveSibling(entry.linkTarget()).normalize() : path);
+    private void addEntry(FileTree.Entry entry) {
+        ModelFormat format = findFormat(entry.path());
+        NavigableSet<FileTree.Entry> entries = format == null ? otherEntries : getNamedEntries(format);
+        entries.add(entry);
+        if (entries.size() > MAX_READ_FILES) {
+            entries.removeLast();
         }
     }
 
-    private void addName(Path path, Path identity) {
-        ModelFormat format = findFormat(path);
-        if (format != null) {
-            hasNameMatch = true;
-            addMatch(new Match(format, path, identity));
+    private NavigableSet<FileTree.Entry> getNamedEntries(ModelFormat format) {
+        return namedEntries.computeIfAbsent(format, _ -> new TreeSet<>(ENTRY_ORDER));
+    }
+
+    private List<Match> findMatches() throws IOException {
+        removeMlflowSources();
+        List<Match> matches = new ArrayList<>();
+        namedEntries.forEach((format, entries) -> entries.forEach(entry -> matches.add(new Match(format, entry))));
+        return matches.isEmpty() ? findContentMatches() : matches;
+    }
+
+    /** A model.py beside an MLmodel is the user's class, unless the MLmodel names it as its own source. */
+    private void removeMlflowSources() throws IOException {
+        NavigableSet<FileTree.Entry> classes = getNamedEntries(ModelFormat.PYTHON_CLASS);
+        List<FileTree.Entry> descriptors = getNamedEntries(ModelFormat.MLFLOW).stream()
+                .filter(descriptor -> classes.stream().anyMatch(source -> isClassBeside(source, descriptor)))
+                .toList();
+        Map<Path, byte[]> heads = tree.readHeads(descriptors);
+        for (FileTree.Entry descriptor : descriptors) {
+            byte[] head = heads.get(descriptor.contentPath());
+            if (head != null && MLFLOW_SOURCE.matcher(new String(head, UTF_8)).find()) {
+                classes.removeIf(source -> isClassBeside(source, descriptor));
+            }
         }
     }
 
-    private void addContent(Path path, Path identity, ArchiveEntry.Content content) throws IOException {
-        if (readFileCount++ >= MAX_READ_FILES) {
-            return;
-        }
-        FileType type;
-        try (InputStream input = content.openStream()) {
-            type = FileType.detectType(input.readNBytes(FileType.HEAD_BYTES));
-        }
-        ModelFormat format = type.getFormat();
-        if (format != null && format != ModelFormat.SYNTHETIC) {
-            addMatch(new Match(format, path, identity));
-        } else if (type == FileType.TEXT || type == FileType.JSON || type == FileType.UNKNOWN) {
-            otherFiles.addLast(path.toString());
-        } else {
-            otherFiles.addFirst(path + ", which is " + type.getDescription());
-        }
+    private static boolean isClassBeside(FileTree.Entry source, FileTree.Entry descriptor) {
+        return source.path().equals(descriptor.path().resolveSibling(CLASS_FILE_NAME));
     }
 
-    private void addMatch(Match match) {
-        List<Match> best = bestMatches.computeIfAbsent(match.format(), _ -> new ArrayList<>());
-        int order = best.isEmpty()
-                ? -1
-                : Comparator.comparingInt((Match each) -> Math.max(TOP_DEPTH, each.getDepth()))
-                        .thenComparing(each -> !each.hasDefaultName())
-                        .thenComparingInt(Match::getDepth)
-                        .compare(match, best.getFirst());
-        if (order < 0) {
-            best.clear();
+    private List<Match> findContentMatches() throws IOException {
+        Map<Path, byte[]> heads = tree.readHeads(List.copyOf(otherEntries));
+        List<Match> matches = new ArrayList<>();
+        for (FileTree.Entry entry : otherEntries) {
+            byte[] head = heads.get(entry.contentPath());
+            FileType type = head == null ? FileType.UNKNOWN : FileType.detectType(head);
+            ModelFormat format = type.getFormat();
+            if (format != null && format != ModelFormat.SYNTHETIC) {
+                matches.add(new Match(format, entry));
+            } else if (type == FileType.TEXT || type == FileType.JSON || type == FileType.UNKNOWN) {
+                otherFiles.addLast(entry.path().toString());
+            } else {
+                otherFiles.addFirst(entry.path() + ", which is " + type.getDescription());
+            }
         }
-        if (order <= 0) {
-            best.add(match);
-        }
+        return matches;
     }
 
-    private Inspection createInspection(String description) {
-        if (bestMatches.isEmpty()) {
+    private Inspection createInspection(String description, List<Match> matches) {
+        if (matches.isEmpty()) {
             return new Inspection(
                     description
                             + (otherFiles.isEmpty()
@@ -210,19 +203,32 @@ public final class FormatDetector {
                                     : " without a model (it has " + Inspection.formatNames(otherFiles) + ")"),
                     List.of());
         }
+        Map<String, List<Match>> matchesByRuntime = matches.stream()
+                .sorted(MATCH_ORDER)
+                .collect(Collectors.groupingBy(
+                        match -> match.format().getRuntime(), LinkedHashMap::new, Collectors.toList()));
         return new Inspection(
                 description,
-                bestMatches.values().stream()
-                        .sorted(Comparator.comparingInt(
-                                matches -> matches.getFirst().getDepth()))
-                        .map(FormatDetector::listDistinctModels)
+                matchesByRuntime.values().stream()
+                        .map(FormatDetector::selectBest)
                         .toList());
     }
 
-    private static List<DetectedModel> listDistinctModels(List<Match> matches) {
+    /** Returns the distinct files that no rule tells from the first of {@code matches}, which are in {@link #MATCH_ORDER}. */
+    private static List<DetectedModel> selectBest(List<Match> matches) {
+        List<Match> best = matches.stream()
+                .takeWhile(match -> MATCH_ORDER.compare(match, matches.getFirst()) == 0)
+                .toList();
+        List<ModelFormat> formatsWithDefault = best.stream()
+                .filter(match -> hasDefaultName(match.entry()))
+                .map(Match::format)
+                .toList();
         Map<Path, DetectedModel> models = new LinkedHashMap<>();
-        matches.forEach(match -> models.putIfAbsent(
-                match.identity(), new DetectedModel(match.format(), match.path().toString())));
+        best.stream()
+                .filter(match -> hasDefaultName(match.entry()) || !formatsWithDefault.contains(match.format()))
+                .forEach(match -> models.putIfAbsent(
+                        match.entry().identity(),
+                        new DetectedModel(match.format(), match.entry().path().toString())));
         return List.copyOf(models.values());
     }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The models that {@link FormatDetector} has found.
  *
  * @param description what was inspected, as a noun phrase that continues "the artifact is"
- * @param choices for each format that is present, its best matches; the most likely format is first
+ * @param choices for each runtime that has a match, its best matches; the most likely runtime is first
  */
 public record Inspection(String description, List<List<DetectedModel>> choices) {
     private static final int MAX_LISTED_NAMES = 5;

@@ -67,6 +67,12 @@ class FormatDetectorTest {
                 "config.pbtxt a/b/1/model.onnx a/b/1/._model.onnx|ONNX|a/b/1/model.onnx",
                 "onnx/model.onnx onnx/model_quantized.onnx config.json|ONNX|onnx/model.onnx",
                 "other.onnx a/b/model.onnx|ONNX|other.onnx",
+                "other.onnx previous/model.onnx|ONNX|other.onnx",
+                "fraud.joblib=\\200\\4 previous/model.joblib=\\200\\4|PICKLE|fraud.joblib",
+                "fraud.joblib=\\200\\4 .venv/lib/model.py|PICKLE|fraud.joblib",
+                ".cache/model.onnx .environment|ONNX|.cache/model.onnx",
+                "MLmodel=model_code_path:\\s/a/b/model.py model.py|MLFLOW|MLmodel",
+                "MLmodel=model_code_path:\\s/a/b/my_model.py model.py|PYTHON_CLASS|model.py",
                 "model.onnx source/model.py|ONNX|model.onnx",
                 "model.onnx model.py|PYTHON_CLASS|model.py",
                 "a/modelpool.json a/model.py|PROGRAM|a/modelpool.json",
@@ -105,6 +111,7 @@ class FormatDetectorTest {
             value = {
                 "\\10\\11\\22\\7pytorch|ONNX",
                 "{\"key\": \"a\", \"compute_ms\": 1}\\n|SYNTHETIC",
+                "{\"learner\":{\"feature_names\":[\"compute_ms\"]}}|XGBOOST",
                 "{L\\0\\0\\0\\0\\0\\0\\0\\7learner|XGBOOST",
                 "import numpy\\n\\nclass Model:|PYTHON_SOURCE",
                 "version https://git-lfs.github.com/spec/v1|GIT_LFS",
@@ -127,6 +134,36 @@ class FormatDetectorTest {
                 .formatted(name, format));
         assertThat(listEntries(archive))
                 .containsExactly(name + "=content", "hard HARD_LINK " + name, "soft SYMBOLIC_LINK " + name);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"booster.json model.joblib", "model.json pipeline.joblib"})
+    void boosterBesideAPickleIsAmbiguous(String names) throws IOException {
+        Path files = writeFiles(names.replace(".json", ".json={\"learner\"").replace(".joblib", ".joblib=\\200\\4"));
+
+        assertThat(FormatDetector.inspectPath(files).findProblem(null))
+                .contains("with 2 models")
+                .contains(names.split(" ", -1));
+    }
+
+    @Test
+    void orderAndLinksOfAnArchiveDoNotChangeItsModel() throws Exception {
+        writeFiles("scaler.pkl=\\200\\4 a/current.pkl=\\200\\4");
+        Path archive = runCommand(
+                "mkdir b && touch $(seq -f b/%g 70) && ln -s a/current.pkl model.pkl && tar cf ../archive a b *.pkl");
+
+        for (Path path : List.of(archive, directory.resolve("files"))) {
+            assertThat(FormatDetector.inspectPath(path).selectModel(null).name())
+                    .isEqualTo("model.pkl");
+        }
+    }
+
+    @Test
+    void archiveThatBeginsWithAPytorchFileIsAnArchive() {
+        String header = "PK\3\4" + "\0".repeat(26);
+
+        assertThat(FileType.detectType((header + "model.pt" + header + "model/data.pklFB").getBytes(ISO_8859_1)))
+                .isEqualTo(FileType.ZIP);
     }
 
     @Test
