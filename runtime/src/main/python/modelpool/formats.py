@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from modelpool.categories import NO_CATEGORIES, Categories, read_xgboost_categories
+from modelpool.categories import Categories, read_xgboost_categories
 from modelpool.context import Context
 from modelpool.estimators import get_column_names, inspect_model, is_instance
 from modelpool.lightgbm_categories import read_lightgbm_categories
@@ -201,23 +201,22 @@ def wrap_booster(
     )
 
 
-def load_xgboost(file: Path, maps_categories: bool = True) -> LoadedModel:
-    """Without `maps_categories`, requests have the codes of categories instead of their values."""
+def load_xgboost(file: Path) -> LoadedModel:
     import xgboost
 
     contents = bytearray(file.read_bytes())
     match = XGBOOST_VERSION_PATTERN.search(contents[-100:])
     version = [] if match is None else [int(match[1]), int(match[2])] if match[1] else [match[3][0], match[4][0]]
-    return wrap_xgboost(xgboost.Booster(model_file=contents), maps_categories, version)
+    return wrap_xgboost(xgboost.Booster(model_file=contents), version)
 
 
-def wrap_xgboost(booster: Any, maps_categories: bool = True, version: Sequence[int] = ()) -> LoadedModel:
+def wrap_xgboost(booster: Any, version: Sequence[int] = ()) -> LoadedModel:
     import xgboost
 
     booster.set_param({"nthread": int(os.environ["MODELPOOL_THREADS"])})
     linear = '"name":"gblinear"' in booster.save_config()
     column_names = booster.feature_names or []
-    categories = read_xgboost_categories(booster, version) if maps_categories else NO_CATEGORIES
+    categories = read_xgboost_categories(booster, version)
     # XGBoost's check of the names would need a data frame for each request.
     booster.feature_names = None
     # After early stopping, the estimator that has saved the model predicts with the trees up to the best iteration.
@@ -232,20 +231,19 @@ def wrap_xgboost(booster: Any, maps_categories: bool = True, version: Sequence[i
     return wrap_booster("xgboost", predict, column_names, booster.num_features(), categories)
 
 
-def load_lightgbm(file: Path, maps_categories: bool = True) -> LoadedModel:
-    """Without `maps_categories`, requests have the codes of categories instead of their values."""
+def load_lightgbm(file: Path) -> LoadedModel:
     import lightgbm
 
-    return wrap_lightgbm(lightgbm.Booster(model_str=file.read_text()), maps_categories)
+    return wrap_lightgbm(lightgbm.Booster(model_str=file.read_text()))
 
 
-def wrap_lightgbm(booster: Any, maps_categories: bool = True) -> LoadedModel:
+def wrap_lightgbm(booster: Any) -> LoadedModel:
     def predict(features: Array) -> Any:
         # LightGBM rounds a matrix of integers to float32. A model that was fitted on a data frame has seen them exactly.
         is_exact = booster.pandas_categorical is not None and features.dtype.kind in "iu"
         return booster.predict(features.astype(np.float64) if is_exact else features)
 
-    categories = read_lightgbm_categories(booster) if maps_categories else NO_CATEGORIES
+    categories = read_lightgbm_categories(booster)
     return wrap_booster("lightgbm", predict, booster.feature_name(), booster.num_feature(), categories)
 
 

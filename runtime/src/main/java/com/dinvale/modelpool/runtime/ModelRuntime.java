@@ -69,7 +69,10 @@ public enum ModelRuntime {
         return switch (this) {
             case SYNTHETIC -> new SyntheticModel(request.artifact(), request.memoryBytes());
             case ONNX ->
-                OnnxModel.loadSole(archive == null ? request.artifact() : archive.findModelFile("onnx"), request);
+                archive == null
+                        ? OnnxModel.loadSole(request.artifact(), request)
+                        : ReshapedModel.wrapModel(
+                                OnnxModel.loadSole(archive.findModelFile("onnx"), request), archive.getDirectory());
             case PROCESS -> {
                 if (archive == null) {
                     throw new InvalidInputException("the artifact is not an archive");

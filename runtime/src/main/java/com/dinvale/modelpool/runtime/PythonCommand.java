@@ -30,7 +30,11 @@ final class PythonCommand {
             "modelpool/tables.py",
             "modelpool/tensors.py",
             "modelpool/torchscript.py",
-            "modelpool/triton.py");
+            "modelpool/triton.py",
+            "modelpool/triton_config.py",
+            "modelpool/triton_ensemble.py",
+            "modelpool/triton_libraries.py",
+            "modelpool/triton_python.py");
 
     private PythonCommand() {}
 

@@ -8,57 +8,26 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A model's {@code config.pbtxt} in its JSON form, with the defaults that a Python model expects to find there. */
-record TritonConfig(ObjectNode fields) {
+/**
+ * A model's {@code config.pbtxt} in its JSON form, as {@link TritonSchema} has checked it.
+ *
+ * @param notes one line for each key that has no effect in the pool
+ */
+record TritonConfig(ObjectNode fields, List<String> notes) {
     static final String FILE_NAME = "config.pbtxt";
     static final String ENVIRONMENT_PARAMETER = "EXECUTION_ENV_PATH";
+    static final List<String> TENSOR_KEYS = List.of("input", "output");
 
     private static final int MAX_BYTES = 1 << 20;
-    private static final Set<String> LIST_NAMES =
-            Set.of("input", "output", "dims", "shape", "step", "versions", "instance_group", "preferred_batch_size");
-    private static final Set<String> MAP_NAMES = Set.of("parameters", "input_map", "output_map");
     private static final Map<String, String> BACKENDS_BY_PLATFORM =
             Map.of("onnxruntime_onnx", "onnxruntime", "pytorch_libtorch", "pytorch");
-
-    /** The settings that the import reads, or that the model's file makes redundant. */
-    private static final Set<String> CARRIED_PATHS = Set.of(
-            "name",
-            "platform",
-            "backend",
-            "max_batch_size",
-            "default_model_filename",
-            "version_policy",
-            "ensemble_scheduling",
-            "input.name",
-            "input.data_type",
-            "input.dims",
-            "input.optional",
-            "output.name",
-            "output.data_type",
-            "output.dims",
-            "output.label_filename");
-
-    private static final Set<String> PARTLY_CARRIED_PATHS = Set.of("input", "output", "dynamic_batching", "parameters");
-
-    private static final Map<String, String> EXPLANATIONS = Map.ofEntries(
-            Map.entry("instance_group", "replicas follow the demand and run on CPUs; --replicas pins some"),
-            Map.entry(
-                    "dynamic_batching.max_queue_delay_microseconds",
-                    "a batch is what waits, and no request waits for one"),
-            Map.entry("dynamic_batching.preferred_batch_size", "a batch is what waits, up to max_batch_size"),
-            Map.entry("dynamic_batching.priority_levels", "a priority above 1 ranks a request below the others"),
-            Map.entry("dynamic_batching.default_queue_policy", "the model's deadline and quota bound its queue"),
-            Map.entry("model_warmup", "a replica warms up with zeros"),
-            Map.entry("response_cache", "results are not cached"),
-            Map.entry("optimization", "ONNX Runtime's CPU provider runs with its default optimizations"),
-            Map.entry("input.reshape", "clients must send the shape that the model's file has"),
-            Map.entry("output.reshape", "clients get the shape that the model's file has"),
-            Map.entry("parameters.intra_op_thread_count", "set threads in the pool file"));
 
     /** Triton needs no file for some backends, and then neither does this. */
     static TritonConfig readConfig(Path modelDirectory) throws IOException {
@@ -67,49 +36,53 @@ record TritonConfig(ObjectNode fields) {
             if (Files.exists(file) && Files.size(file) > MAX_BYTES) {
                 throw new InvalidInputException("it exceeds the limit of " + MAX_BYTES + " bytes");
             }
-            TritonConfig config = new TritonConfig(
-                    Files.exists(file)
-                            ? TextProto.parseText(PoolFile.decodeText(Files.readAllBytes(file)), LIST_NAMES, MAP_NAMES)
-                            : JsonNodeFactory.instance.objectNode());
-            config.checkSupport();
+            ObjectNode fields = Files.exists(file)
+                    ? TextProto.parseText(
+                            PoolFile.decodeText(Files.readAllBytes(file)),
+                            TritonSchema.LIST_NAMES,
+                            TritonSchema.MAP_NAMES)
+                    : JsonNodeFactory.instance.objectNode();
+            TritonConfig config = new TritonConfig(fields, TritonSchema.checkFields(fields));
+            TENSOR_KEYS.forEach(key -> fields.path(key).forEach(tensor -> checkReshape(key, tensor)));
             return config;
         } catch (InvalidInputException e) {
             throw new InvalidInputException(FILE_NAME + ": " + e.getMessage(), e);
         }
     }
 
-    /** Refuses the settings without which the model would give other answers. */
-    private void checkSupport() {
-        for (String path : List.of("/name", "/platform", "/backend", "/default_model_filename")) {
-            checkValue(path, fields.at(path).isString(), "one string");
-        }
-        for (String path : List.of("/max_batch_size", "/version_policy/latest/num_versions")) {
-            checkValue(
-                    path,
-                    fields.at(path).isIntegralNumber()
-                            && fields.at(path).canConvertToInt()
-                            && fields.at(path).asInt() >= 0,
-                    "one whole number");
-        }
-        if (fields.has("sequence_batching")) {
-            throw new InvalidInputException(
-                    "sequence_batching is not supported: any replica may get any request, so a model keeps no state between them");
-        }
-        if (fields.at("/model_transaction_policy/decoupled").asBoolean(false)) {
-            throw new InvalidInputException(
-                    "model_transaction_policy.decoupled is not supported: a request has exactly one reply");
-        }
-        if (fields.has("batch_input") || fields.has("batch_output")) {
-            throw new InvalidInputException(
-                    "batch_input and batch_output are not supported: only tensors of equal shapes are joined");
+    private static void checkReshape(String key, JsonNode tensor) {
+        if (tensor.has("reshape")
+                && !countFixedElements(tensor.path("dims")).equals(countFixedElements(tensor.at("/reshape/shape")))) {
+            throw new InvalidInputException(key + "[" + tensor.path("name").asString("") + "].reshape is "
+                    + tensor.path("reshape") + "; expected the number of elements of dims " + tensor.path("dims"));
         }
     }
 
-    private void checkValue(String path, boolean valid, String expectation) {
-        if (!valid && !fields.at(path).isMissingNode()) {
-            throw new InvalidInputException(
-                    path.substring(1).replace('/', '.') + " is " + fields.at(path) + "; expected " + expectation);
+    /** Returns the product of the dimensions before, between and after the variable ones. */
+    private static List<Long> countFixedElements(JsonNode shape) {
+        List<Long> counts = new ArrayList<>(List.of(1L));
+        for (JsonNode size : shape) {
+            counts.add(size.asLong() < 0 ? 1 : counts.removeLast() * size.asLong());
         }
+        return counts;
+    }
+
+    /** Returns an empty string for a parameter that is not set. */
+    String getParameter(String name) {
+        return fields.path("parameters").path(name).path("string_value").asString("");
+    }
+
+    /** Returns a missing node unless the list {@code key} has a tensor {@code name}. */
+    JsonNode findTensor(String key, String name) {
+        return fields.path(key)
+                .valueStream()
+                .filter(tensor -> tensor.path("name").asString("").equals(name))
+                .findFirst()
+                .orElse(MissingNode.getInstance());
+    }
+
+    int getMaxBatchSize() {
+        return fields.path("max_batch_size").asInt(0);
     }
 
     /** Returns {@code ensemble}, a backend such as {@code onnxruntime}, or an empty string if the file names none. */
@@ -137,7 +110,7 @@ record TritonConfig(ObjectNode fields) {
 
     /** Returns 0 unless Triton would join requests. */
     int getBatchingLimit() {
-        return fields.has("dynamic_batching") ? fields.path("max_batch_size").asInt(0) : 0;
+        return fields.has("dynamic_batching") ? getMaxBatchSize() : 0;
     }
 
     /** Returns those of {@code versions}, which are in descending order, that Triton would serve. */
@@ -157,41 +130,37 @@ record TritonConfig(ObjectNode fields) {
                         .toList();
     }
 
-    /** Returns one line for each setting that has no effect in the pool. A Python model gets its {@code parameters}. */
-    List<String> listIgnoredSettings(boolean python) {
-        List<String> lines = new ArrayList<>();
-        for (Map.Entry<String, JsonNode> field : fields.properties()) {
-            String name = field.getKey();
-            JsonNode value = field.getValue();
-            if (!PARTLY_CARRIED_PATHS.contains(name)) {
-                addIgnored(name, name, value, lines);
-            } else if (!(python && name.equals("parameters"))) {
-                for (JsonNode message : value.isArray() ? value : List.of(value)) {
-                    String prefix =
-                            name + (value.isArray() ? "[" + message.path("name").asString("") + "]." : ".");
-                    message.properties()
-                            .forEach(inner -> addIgnored(
-                                    name + "." + inner.getKey(), prefix + inner.getKey(), inner.getValue(), lines));
+    /** Returns the content of {@code ModelFormat.TRITON_RESHAPE_NAME}, or null if no tensor changes its shape. */
+    @Nullable
+    String formatReshapes() {
+        ObjectNode reshapes = JsonNodeFactory.instance.objectNode();
+        for (String key : TENSOR_KEYS) {
+            ObjectNode tensors = reshapes.putObject(key);
+            for (JsonNode tensor : fields.path(key)) {
+                if (tensor.has("reshape") && !tensor.path("dims").equals(tensor.at("/reshape/shape"))) {
+                    ObjectNode entry = tensors.putObject(tensor.path("name").asString(""));
+                    addFullShape(entry.putArray("dims"), tensor.path("dims"));
+                    addFullShape(entry.putArray("shape"), tensor.at("/reshape/shape"));
                 }
             }
         }
-        return lines;
+        return reshapes.valueStream().allMatch(JsonNode::isEmpty) ? null : reshapes.toString();
     }
 
-    private static void addIgnored(String path, String displayedPath, JsonNode value, List<String> lines) {
-        if (!CARRIED_PATHS.contains(path)) {
-            String explanation = EXPLANATIONS.get(path);
-            lines.add(displayedPath + (value.isValueNode() ? " " + value : "") + " is not carried over"
-                    + (explanation == null ? "" : ": " + explanation));
+    private void addFullShape(ArrayNode target, JsonNode shape) {
+        if (getMaxBatchSize() > 0) {
+            target.add(-1);
         }
+        shape.forEach(target::add);
     }
 
-    String formatJson(String modelName) {
+    /** Returns the content of {@code ModelFormat.TRITON_CONFIG_NAME}. The adapter fills in the other defaults. */
+    ObjectNode createJson(String modelName) {
         ObjectNode complete = JsonNodeFactory.instance.objectNode().put("max_batch_size", 0);
         complete.putArray("input");
         complete.putArray("output");
         complete.putObject("parameters");
-        complete.setAll(fields);
-        return complete.put("name", modelName).toString();
+        complete.setAll(fields.deepCopy());
+        return complete.put("name", modelName);
     }
 }

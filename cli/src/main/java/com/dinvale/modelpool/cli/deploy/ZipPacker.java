@@ -35,9 +35,9 @@ final class ZipPacker {
     /** The entries of a directory that are left out. */
     enum Filter {
         NONE,
-        /** {@link #GENERATED_NAMES}, and the directories of local clusters, which hold admin tokens. */
+        /** {@link #GENERATED_NAMES}, hidden virtual environments, and the directories of local clusters, which hold admin tokens. */
         GENERATED,
-        /** Also the hidden entries at the top, which hold secrets and tools, such as .env and .venv. */
+        /** Also the hidden entries at the top, which hold secrets and tools, such as .env. */
         GENERATED_AND_HIDDEN
     }
 
@@ -53,12 +53,13 @@ final class ZipPacker {
     void addPath(String name, Path root, Filter filter) throws IOException {
         Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
-            public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
+            public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
+                    throws IOException {
                 return addEntry(directory, "/") ? FileVisitResult.CONTINUE : FileVisitResult.SKIP_SUBTREE;
             }
 
             @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
                 if (addEntry(file, "") && !attributes.isRegularFile()) {
                     throw new InvalidInputException(file
                             + (attributes.isSymbolicLink() ? " is a link without a target" : " is not a regular file"));
@@ -76,21 +77,24 @@ final class ZipPacker {
                 throw error;
             }
 
-            private boolean addEntry(Path path, String suffix) {
+            private boolean addEntry(Path path, String suffix) throws IOException {
                 String entryName = Path.of(name).resolve(root.relativize(path)).toString();
                 String fileName = String.valueOf(path.getFileName());
-                boolean filtered = filter != Filter.NONE && !path.equals(root);
+                boolean filtered = filter != Filter.NONE && !entryName.isEmpty();
                 if (filtered && GENERATED_NAMES.contains(fileName)) {
                     return false;
                 }
-                boolean hidden = root.equals(path.getParent()) && fileName.startsWith(".");
-                if ((hidden && filter == Filter.GENERATED_AND_HIDDEN)
+                boolean hidden = filtered && fileName.startsWith(".");
+                if ((hidden && filter == Filter.GENERATED_AND_HIDDEN && root.equals(path.getParent()))
+                        || (hidden && Files.exists(path.resolve("pyvenv.cfg")))
                         || (filtered && !suffix.isEmpty() && ClusterManifest.existsIn(path))) {
                     skippedNames.add(entryName);
                     return false;
                 }
-                if (!entryName.isEmpty()) {
-                    pathsByName.put(entryName + suffix, path);
+                Path earlier = entryName.isEmpty() ? null : pathsByName.put(entryName + suffix, path);
+                if (earlier != null && suffix.isEmpty() && Files.mismatch(earlier, path) >= 0) {
+                    throw new InvalidInputException(
+                            path + " would replace another file as " + entryName + " of the artifact; rename it");
                 }
                 return true;
             }
@@ -105,9 +109,23 @@ final class ZipPacker {
         return pathsByName.isEmpty();
     }
 
-    /** Returns the hidden entries at the top, and the directories of local clusters, which are left out. */
+    /** Returns the files, without the directories. */
+    Map<String, Path> getFilesByName() {
+        Map<String, Path> files = new TreeMap<>(pathsByName);
+        files.keySet().removeIf(name -> name.endsWith("/"));
+        return files;
+    }
+
     List<String> getSkippedNames() {
         return skippedNames;
+    }
+
+    /** Returns a note that names what the filter has left out, except {@link #GENERATED_NAMES}, or no note. */
+    List<String> describeSkippedEntries() {
+        return skippedNames.isEmpty()
+                ? List.of()
+                : List.of("left out "
+                        + String.join(", ", skippedNames.stream().sorted().toList()));
     }
 
     void writeArchive(Path archive) throws IOException {

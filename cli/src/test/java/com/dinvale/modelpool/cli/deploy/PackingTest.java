@@ -47,6 +47,11 @@ class PackingTest {
         return workspace.packFiles(packer);
     }
 
+    private String readEntry(Deployment model, String name) throws IOException {
+        return Files.readString(
+                workspace.extractArchive(model.versions().getFirst().file()).resolve(name));
+    }
+
     private Deployment convertModel(String config) throws IOException {
         writeFile("m/config.pbtxt", config);
         return TritonModel.convertModel("m", directory.resolve("m"), workspace);
@@ -81,6 +86,22 @@ class PackingTest {
 
         assertThat(names).allSatisfy(name -> assertThat(repacked.resolve(name)).hasContent(name));
         assertThat(repacked.resolve(".environment_")).hasContent("0a");
+    }
+
+    @Test
+    void repeatedEntryOfAnArchiveMustBeIdentical() throws Exception {
+        writeFile("m/file", "first");
+        String command = "ln -s file link && tar cf ../a.tar file link && tar rf ../a.tar file link"
+                + " && cp ../a.tar ../b.tar && printf other >file && tar rf ../b.tar file";
+        Process tar = new ProcessBuilder("sh", "-c", command)
+                .directory(directory.resolve("m").toFile())
+                .start();
+        assertThat(tar.waitFor()).isZero();
+
+        assertThat(workspace.extractArchive(directory.resolve("a.tar")).resolve("link"))
+                .hasContent("first");
+        assertThatThrownBy(() -> workspace.extractArchive(directory.resolve("b.tar")))
+                .hasMessageContaining("'file' collides");
     }
 
     @Test
@@ -126,27 +147,43 @@ class PackingTest {
         Deployment model = convertModel("""
                 platform: 'onnxruntime_' "onnx"; default_model_filename: "net.onnx"  # {
                 max_batch_size: 0x10
-                input { name: "x" dims: -1 dims: 3 reshape: { shape: [] } }
+                input { name: "x" dims: -1 dims: 3 reshape: { shape: [-1, 1, 3] } format: FORMAT_NONE optional: f }
                 output [ { name: "y" label_filename: "names.txt" }, ]
                 dynamic_batching { preserve_ordering: True }
-                future_setting: 1.5e-3
+                optimization { future_setting: 1.5e-3 }
+                parameters { key: "execution_mode" value { string_value: "1" } }
                 """);
 
         assertThat(listNames(model.versions().getFirst().file()))
-                .containsExactly("labels/y.txt", "model.onnx", "weights.bin");
+                .containsExactly("labels/y.txt", "model.onnx", ModelFormat.TRITON_RESHAPE_NAME, "weights.bin");
+        assertThat(readEntry(model, ModelFormat.TRITON_RESHAPE_NAME))
+                .isEqualTo("{\"input\":{\"x\":{\"dims\":[-1,-1,3],\"shape\":[-1,-1,1,3]}},\"output\":{}}");
         assertThat(model.maxBatchSize()).isEqualTo(16);
         assertThat(model.notes())
                 .map(note -> note.split(" ", -1)[0])
-                .containsExactly("input[x].reshape", "dynamic_batching.preserve_ordering", "future_setting");
+                .containsExactly(
+                        "input[x].format",
+                        "dynamic_batching.preserve_ordering",
+                        "optimization",
+                        "parameters.execution_mode");
     }
 
     @Test
     void pythonModelKeepsItsFilesAndNamesItsEnvironment() throws IOException {
-        for (String name : List.of("1/model.py", "2/model.py", "vocabulary.txt", "env.tar.gz")) {
+        for (String name : List.of(
+                "1/model.py",
+                "2/model.py",
+                "2/.env",
+                ".rates",
+                ".git/HEAD",
+                ".venv/pyvenv.cfg",
+                "vocabulary.txt",
+                "env.tar.gz")) {
             writeFile("m/" + name, "text");
         }
         String config = """
                 backend: "python"\r
+                max_batch_size: 8 dynamic_batching {}
                 parameters: { key: "EXECUTION_ENV_PATH", value: { string_value: "$$TRITON_MODEL_DIRECTORY/env.tar.gz" } }
                 """;
         Files.writeString(directory.resolve("m/config.pbtxt"), config, UTF_16);
@@ -156,7 +193,61 @@ class PackingTest {
         assertThat(model.environment()).isEqualTo(directory.resolve("m/env.tar.gz"));
         assertThat(model.maxBatchSize()).isZero();
         assertThat(listNames(model.versions().getFirst().file()))
-                .containsExactly("2/", "2/model.py", "config.pbtxt", ModelFormat.TRITON_CONFIG_NAME, "vocabulary.txt");
+                .containsExactly(
+                        ".rates",
+                        "2/",
+                        "2/.env",
+                        "2/model.py",
+                        "config.pbtxt",
+                        ModelFormat.TRITON_CONFIG_NAME,
+                        "vocabulary.txt");
+        assertThat(model.notes()).contains("left out .venv");
+    }
+
+    @Test
+    void environmentOutsideTheRepositoryMustBeGiven() throws IOException {
+        writeFile("m/1/model.py", "text");
+
+        Deployment model = convertModel("parameters { key: 'EXECUTION_ENV_PATH' value { string_value: '/opt/a' } }");
+
+        assertThatThrownBy(() -> model.checkEnvironment("")).hasMessageContaining("'/opt/a', which is not a file in");
+        model.checkEnvironment("0a");
+    }
+
+    @Test
+    void filModelIsTheFileOfItsTypeAndKeepsItsParameters() throws IOException {
+        writeFile("m/1/xgboost.json", "{\"learner\": {}}");
+        writeFile("m/1/model.json", "{\"learner\": {}}");
+
+        Deployment model = convertModel("""
+                backend: "fil" max_batch_size: 8 dynamic_batching {}
+                parameters { key: "model_type" value { string_value: "xgboost_json" } }
+                parameters { key: "threshold" value { string_value: "0.9" } }
+                """);
+
+        assertThat(listNames(model.versions().getFirst().file()))
+                .containsExactly("1/xgboost.json", ModelFormat.TRITON_CONFIG_NAME);
+        assertThat(readEntry(model, ModelFormat.TRITON_CONFIG_NAME))
+                .contains("\"threshold\":{\"string_value\":\"0.9\"}");
+        assertThat(model.maxBatchSize()).isEqualTo(8);
+        assertThat(model.notes()).isEmpty();
+    }
+
+    @Test
+    void ensembleTakesLabelsAndBatchDimensionsFromItsSteps() throws IOException {
+        writeFile("step/names.txt", "meals");
+        writeFile(
+                "step/config.pbtxt",
+                "max_batch_size: 8 input { name: 'x' } output { name: 'z' label_filename: 'names.txt' }");
+
+        Deployment model = convertModel("""
+                output { name: "y" }
+                ensemble_scheduling { step { model_name: "step" output_map { key: "z" value: "y" } } }
+                """);
+
+        assertThat(readEntry(model, "labels/y.txt")).isEqualTo("meals");
+        assertThat(readEntry(model, ModelFormat.TRITON_CONFIG_NAME))
+                .contains("\"step_models\":{\"step\":{\"max_batch_size\":8");
     }
 
     @ParameterizedTest
@@ -166,6 +257,17 @@ class PackingTest {
             value = {
                 "sequence_batching { }|sequence_batching is not supported",
                 "model_transaction_policy { decoupled: true }|decoupled is not supported",
+                "model_transaction_policy { decoupled: 1 }|decoupled is not supported",
+                "future_setting: 1|future_setting is not supported: it is an unknown key",
+                "input { name: 'x' scale: 2 }|input[x].scale is not supported",
+                "input { name: 'x' is_shape_tensor: true }|input[x].is_shape_tensor is not supported",
+                "input { name: 'x' allow_ragged_batch: t }|input[x].allow_ragged_batch is not supported",
+                "input { name: 'x' dims: 3 reshape { } }|expected the number of elements of dims [3]",
+                "model_repository_agents { agents { name: 'a' } }|model_repository_agents is not supported",
+                "runtime: 'model.py'|runtime 'model.py' is not supported",
+                "parameters { key: 'scale' }|parameters.scale is not supported for the backend onnxruntime",
+                "backend: 'fil' parameters { key: 'output_class' value { string_value: 'True' } }|expected true or false",
+                "backend: 'fil' output { name: 'treeshap_output' }|output[treeshap_output] is not supported",
                 "platform: 'tensorrt_plan'|backend tensorrt_plan is not supported",
                 "max_batch_size: ${batch_size}|line 1 has '$', which begins a template variable",
                 "max_batch_size: 1 max_batch_size: 2|max_batch_size is [1,2]; expected one whole number",

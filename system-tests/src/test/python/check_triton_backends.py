@@ -1,0 +1,124 @@
+"""Checks the adapter's backends `fil` and `pytorch` against their libraries. Arguments: the adapter's directory, and an empty one."""
+
+import json
+import os
+import sys
+import tempfile
+from pathlib import Path
+
+import lightgbm
+import numpy as np
+import pandas
+import torch
+import xgboost
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, sys.argv[1])
+os.environ["MODELPOOL_THREADS"] = "1"
+generator = np.random.default_rng(1)
+features = generator.uniform(size=(300, 2)).astype(np.float32)
+
+
+def run_model(configuration, content, **inputs):
+    from modelpool import triton
+
+    directory = Path(tempfile.mkdtemp(dir=sys.argv[2]))
+    (directory / "1").mkdir()
+    (directory / "1/model").write_bytes(content)
+    (directory / "triton_config.json").write_text(json.dumps({**configuration, "default_model_filename": "model"}))
+    return triton.load_model(directory / "triton_config.json").predict(inputs, None)
+
+
+def declare_tensor(name, dims, datatype="FP32"):
+    return {"name": name, "data_type": f"TYPE_{datatype}", "dims": dims}
+
+
+def run_forest(booster, rows, value_count=1, **parameters):
+    is_xgboost = isinstance(booster, xgboost.Booster)
+    parameters["model_type"] = "xgboost" if is_xgboost else "lightgbm"
+    configuration = {
+        "backend": "fil",
+        "max_batch_size": 1000,
+        "input": [declare_tensor("input__0", [2])],
+        "output": [declare_tensor("output__0", [value_count])],
+        "parameters": {key: {"string_value": value} for key, value in parameters.items()},
+    }
+    content = booster.save_raw("json") if is_xgboost else booster.model_to_string().encode()
+    output = run_model(configuration, content, input__0=rows)["output__0"]
+    assert output.dtype == np.float32
+    return output
+
+
+def assert_close(actual, expected):
+    assert actual.shape == expected.shape, (actual.shape, expected.shape)
+    np.testing.assert_allclose(actual, expected, atol=1e-4)
+
+
+def check_classifiers():
+    forest = {"boosting_type": "rf", "subsample": 0.5, "subsample_freq": 1}
+    for class_count in (2, 3):
+        labels = ((features[:, 0] + generator.normal(0, 0.2, len(features))).clip(0, 0.99) * class_count).astype(int)
+        for estimator in (
+            xgboost.XGBClassifier(n_estimators=9, n_jobs=1, objective="multi:softmax" if class_count > 2 else None),
+            lightgbm.LGBMClassifier(n_estimators=9, n_jobs=1, verbose=-1),
+            lightgbm.LGBMClassifier(n_estimators=9, n_jobs=1, verbose=-1, **forest),
+        ):
+            probabilities = estimator.fit(features, labels).predict_proba(features)
+            booster = estimator.get_booster() if hasattr(estimator, "get_booster") else estimator.booster_
+            assert_close(run_forest(booster, features, is_classifier="true"), estimator.predict(features))
+            actual = run_forest(booster, features, class_count, is_classifier="true", predict_proba="true")
+            assert_close(actual, probabilities)
+            if class_count == 2:
+                actual = run_forest(booster, features, output_class="true", threshold="0.7")
+                assert_close(actual, probabilities[:, 1] > 0.7)
+                assert_close(run_forest(booster, features, output_class="false"), probabilities[:, 1])
+
+
+def check_category_codes():
+    codes = generator.integers(0, 3, len(features))
+    frame = pandas.DataFrame({"tier": pandas.Categorical(codes + 1), "amount": features[:, 0]})
+    rows = np.stack([codes, features[:, 0]], axis=1).astype(np.float32)
+    first = lightgbm.LGBMRegressor(n_estimators=9, n_jobs=1, verbose=-1).fit(frame, codes)
+    assert_close(run_forest(first.booster_, rows), first.predict(frame))
+    second = xgboost.XGBRegressor(n_estimators=9, n_jobs=1, enable_categorical=True).fit(frame, codes)
+    assert_close(run_forest(second.get_booster(), rows), second.predict(frame))
+
+
+class Difference(torch.nn.Module):
+    def forward(self, left, right):
+        return left - right, left
+
+
+class DictDifference(torch.nn.Module):
+    def forward(self, tensors: dict[str, torch.Tensor]):
+        return tensors["b"] - tensors["a"]
+
+
+class Upper(torch.nn.Module):
+    def forward(self, texts: list[str]):
+        return [text.upper() for text in texts]
+
+
+def run_module(module, output_names, datatype="FP32", **inputs):
+    configuration = {
+        "backend": "pytorch",
+        "input": [declare_tensor(name, [1], datatype) for name in inputs],
+        "output": [declare_tensor(name, [1], datatype) for name in output_names],
+    }
+    outputs = run_model(configuration, torch.jit.script(module).save_to_buffer(), **inputs)
+    return {name: array.item() for name, array in outputs.items()}
+
+
+def check_torchscript_names():
+    two, five = np.float32([2]), np.float32([5])
+    assert run_module(Difference(), ["a__1", "b__0"], right=two, left=five) == {"a__1": 5, "b__0": 3}
+    assert run_module(Difference(), ["b", "a"], a__1=two, b__0=five) == {"b": 3, "a": 5}
+    assert run_module(Difference(), ["y"], x_1=five, x_0=two) == {"y": 3}
+    assert run_module(DictDifference(), ["y"], a=two, b=five) == {"y": 3}
+    assert run_module(Upper(), ["y"], "STRING", x=np.array([b"taxi"], object)) == {"y": "TAXI"}
+
+
+check_classifiers()
+check_category_codes()
+check_torchscript_names()
+print("all outputs match")
