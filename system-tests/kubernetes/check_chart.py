@@ -202,6 +202,14 @@ def check_scaling(plane: ControlPlane) -> None:
     assert sorted(pod["metadata"]["name"] for pod in plane.started_pods) == ["gateway-4", "gateway-5"]
 
 
+def check_rollback_of_new_group(plane: ControlPlane) -> None:
+    upgrade_release("pool", "--set", "workerGroups.added.slots=2")
+    run_command("helm rollback modelpool --namespace pool --wait")
+    assert run_command("kubectl --namespace pool get deployments").count("worker-added") == len(ZONES)
+    run_command("kubectl --namespace pool delete deployment --selector group=added")
+    wait_until("33 workers", lambda: plane.count_pods("pool") == [3, 3, 33, 4])
+
+
 def check_upgrade(plane: ControlPlane) -> None:
     expect_refusal("upgradeThrough=store", "pool", "--set", "image.tag=second")
     for role in ROLES:
@@ -222,6 +230,7 @@ def check_removed_group(plane: ControlPlane) -> None:
     assert plane.count_pods("pool") == [3, 3, 33, 4] and not plane.started_pods
     run_command("kubectl --namespace pool scale deployment worker-default-zone-a --replicas 0")
     upgrade_release("pool", *options)
+    upgrade_release("pool", *options)
     assert "worker-default-zone-a" not in run_command("kubectl --namespace pool get deployments")
     run_command("kubectl --namespace pool scale deployment --selector group=default --replicas 15")
     wait_until("33 workers", lambda: plane.count_pods("pool") == [3, 3, 33, 4])
@@ -239,6 +248,7 @@ def check_unreachable_node(plane: ControlPlane) -> None:
     wait_until("the replacement of the node's workers", are_workers_replaced)
     plane.unreachable_nodes.clear()
     run_command("helm uninstall modelpool --namespace pool --wait")
+    run_command("kubectl --namespace pool delete deployment --selector app=modelpool,role=worker")
     assert len(plane.send_request("GET", "namespaces/pool/persistentvolumeclaims")["items"]) == 12
 
 
@@ -297,6 +307,7 @@ def main() -> None:
             for check in (
                 check_installation,
                 check_scaling,
+                check_rollback_of_new_group,
                 check_upgrade,
                 check_removed_group,
                 check_unreachable_node,

@@ -28,7 +28,8 @@
 # Unlike a StatefulSet, a Deployment replaces the pods of an unreachable node.
 apiVersion: apps/v1
 kind: Deployment
-metadata: {name: {{ $name }}, labels: {{ toJson $labels }}}
+# A rollback evaluates no lookup, so only the annotation keeps it from deleting this Deployment with its workers.
+metadata: {name: {{ $name }}, labels: {{ toJson $labels }}, annotations: {helm.sh/resource-policy: keep}}
 spec:
   # An old worker serves until its replicas have moved, which the Deployment does not wait for.
   minReadySeconds: 30
@@ -69,14 +70,21 @@ spec:
 {{- end }}
 {{- end }}
 {{- end }}
-{{- /* A group or zone that has left the values keeps its workers until it is scaled to 0, because its successor starts with one. */}}
+{{- /* A group or zone that has left the values keeps its workers until it is scaled to 0, because its successor starts with one.
+One upgrade then removes its annotation, and the next one deletes it. */}}
 {{- range (lookup "apps/v1" "Deployment" .Release.Namespace "").items }}
 {{- $labels := default dict .spec.selector.matchLabels }}
-{{- if and (eq (get $labels "app") "modelpool") (eq (get $labels "role") "worker") .spec.replicas (not (has .metadata.name $names)) }}
+{{- $annotated := hasKey (default dict .metadata.annotations) "helm.sh/resource-policy" }}
+{{- if and (eq (get $labels "app") "modelpool") (eq (get $labels "role") "worker") (or .spec.replicas $annotated) (not (has .metadata.name $names)) }}
 ---
 apiVersion: apps/v1
 kind: Deployment
-metadata: {name: {{ .metadata.name }}, labels: {{ toJson $labels }}}
+metadata:
+  name: {{ .metadata.name }}
+  labels: {{ toJson $labels }}
+  {{- if .spec.replicas }}
+  annotations: {helm.sh/resource-policy: keep}
+  {{- end }}
 spec: {{ toJson (omit .spec "replicas") }}
 {{- end }}
 {{- end }}

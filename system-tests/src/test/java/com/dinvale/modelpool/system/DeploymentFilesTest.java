@@ -78,6 +78,10 @@ class DeploymentFilesTest {
 
         assertThat(workers.path("kind").asString()).isEqualTo("Deployment");
         assertThat(workers.path("spec").has("replicas")).isFalse();
+        assertThat(workers.at("/metadata/annotations")
+                        .path("helm.sh/resource-policy")
+                        .asString())
+                .isEqualTo("keep");
         assertThat(listArguments(workers)).contains("--zone=$(NODE_NAME)", "--slots=2", "--cache-size=12GiB");
         assertThat(workers.at("/spec/template/spec/containers/0/resources/requests/ephemeral-storage")
                         .asString())
