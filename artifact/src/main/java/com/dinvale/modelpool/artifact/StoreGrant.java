@@ -23,14 +23,17 @@ public record StoreGrant(Access access, long expiryEpochSeconds) {
     /** Counts until a request begins. The revocation of a token waits for its grants to expire. */
     public static final Duration LIFETIME = Duration.ofSeconds(6);
 
-    private static final Pattern FORMAT = Pattern.compile("grant\\.(READ|WRITE|DELETE)\\.(\\d{1,18})\\.[0-9a-f]{64}");
+    private static final Pattern FORMAT =
+            Pattern.compile("grant\\.(READ|WRITE|UPLOAD|DELETE)\\.(\\d{1,18})\\.[0-9a-f]{64}");
     private static final String SEPARATOR = "~";
     private static final String ALGORITHM = "HmacSHA256";
 
-    /** What a grant allows. {@code WRITE} includes {@code READ}. */
+    /** What a grant allows. {@code WRITE} includes {@code READ} and {@code UPLOAD}. */
     public enum Access {
         READ,
         WRITE,
+        /** Uploads, and the lookup of a known digest. It neither lists nor downloads artifacts. */
+        UPLOAD,
         /** Only for the leader, which alone knows whether an artifact is approved. */
         DELETE
     }
@@ -68,6 +71,6 @@ public record StoreGrant(Access access, long expiryEpochSeconds) {
 
     public boolean allowsAccess(Access required, Instant now) {
         return now.getEpochSecond() < expiryEpochSeconds
-                && (access == required || (access == Access.WRITE && required == Access.READ));
+                && (access == required || (access == Access.WRITE && required != Access.DELETE));
     }
 }

@@ -304,6 +304,17 @@ class PeerTransferTest {
             assertThat(node.findArtifact(artifact.getDigest())).contains(artifact);
             assertThatThrownBy(() -> anonymous.verifyArtifact(artifact.getDigest()))
                     .hasMessageContaining("401");
+            String uploadGrant = admin.requestGrant(TransferFleet.TOKEN, StoreGrant.Access.UPLOAD)
+                    .orElseThrow();
+            try (ArtifactStore team =
+                    ArtifactStores.openAsClient(fleet.location, authority.getCertificateFile(), uploadGrant)) {
+                assertThat(team.findArtifact(
+                                team.pushFile(fleet.writeFile(10, 2)).getDigest()))
+                        .isPresent();
+                assertThatThrownBy(team::listArtifacts).hasMessageContaining("401");
+                assertThatThrownBy(() -> team.verifyArtifact(artifact.getDigest()))
+                        .hasMessageContaining("401");
+            }
             assertThatThrownBy(monitor::listArtifacts).hasMessageContaining("401");
             assertThatThrownBy(() -> node.deleteArtifact(artifact.getDigest(), Duration.ZERO))
                     .hasMessageContaining("401");

@@ -15,10 +15,14 @@ import com.dinvale.modelpool.artifact.store.StoreNode;
 import com.dinvale.modelpool.artifact.store.StoreSettings;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Security;
+import com.sun.net.httpserver.HttpServer;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,6 +33,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -338,6 +344,72 @@ class StoreGroupTest {
         client.registerCluster("first");
 
         assertThat(client.findDeletionConflict("first").orElseThrow()).contains("clusters/other of store-2");
+    }
+
+    @Test
+    void registrationSurvivesTheLossOfEachDiskInTurnAndCanStillBeDeleted() throws IOException {
+        client.registerCluster("other");
+        for (int index = 0; index < STORE_COUNT; index++) {
+            replaceDisk(index);
+            Path marker = getDataDirectory(index).resolve("v1/clusters.copied");
+            waitUntil(() -> Files.exists(marker));
+        }
+        assertThat(client.listClusters()).containsOnlyKeys("other");
+
+        Path registration = getDataDirectory(STORE_COUNT - 1).resolve("v1/clusters/other");
+        Files.delete(registration);
+        waitForRefillRound(10);
+
+        assertThat(registration).doesNotExist();
+    }
+
+    @Test
+    void silentlyDamagedCopyDoesNotDecideTheFormat() throws IOException {
+        Path archive = fleet.directory.resolve("model.zip");
+        try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(archive))) {
+            output.putNextEntry(new ZipEntry("model.py"));
+        }
+        ApprovedArtifact artifact = pushToAll(archive);
+        Path damaged = getStoredFile(0, artifact, "");
+        Path replacement = Files.write(fleet.directory.resolve("replacement"), new byte[(int) Files.size(archive)]);
+        Files.move(
+                Files.setLastModifiedTime(replacement, Files.getLastModifiedTime(damaged)),
+                damaged,
+                StandardCopyOption.ATOMIC_MOVE);
+
+        assertThat(client.inspectArtifacts(List.of(artifact.getDigest()))
+                        .get(artifact.getDigest())
+                        .findRuntime())
+                .isEqualTo("python");
+        waitUntil(() -> hasSameContent(damaged, archive));
+    }
+
+    @Test
+    void pushLeavesAStoreThatIsLiveButWhoseDiskCompletesNoWrite() throws IOException, InterruptedException {
+        // A write to a named pipe without a reader blocks, as one to a stalled disk does.
+        Path pipe = getDataDirectory(0).resolve("write.probe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        // This keeps the upload to that store from ending: its peers answer probes, and nothing else.
+        HttpServer silentPeer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        silentPeer.createContext("/v1", _ -> {});
+        silentPeer.createContext("/v2", exchange -> {
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+        });
+        silentPeer.start();
+        stopStore(0);
+        peers.replaceAll(
+                (_, _) -> new Address("127.0.0.1", silentPeer.getAddress().getPort()));
+        startStore(0);
+
+        try {
+            ApprovedArtifact artifact = client.pushFile(fleet.writeFile(32 << 20, 2));
+
+            assertThat(getStoredFile(1, artifact, "")).exists();
+        } finally {
+            silentPeer.stop(0);
+        }
     }
 
     @Test

@@ -22,10 +22,12 @@ final class ClusterRegistry {
 
     private final Path layout;
     private final Path clusters;
+    private final Path copyMarker;
 
     ClusterRegistry(Path dataDirectory) {
         layout = dataDirectory.resolve(StoreDirectory.LAYOUT);
         clusters = layout.resolve("clusters");
+        copyMarker = layout.resolve("clusters.copied");
     }
 
     /** {@code id} must match {@link ModelSchema#NAME}. */
@@ -40,6 +42,17 @@ final class ClusterRegistry {
         FileChannel.open(file, CREATE, WRITE).close();
         syncFile(file.resolveSibling("."));
         syncFile(layout);
+    }
+
+    /** Returns whether this disk has taken over the registrations of all other stores. */
+    boolean isCopied() {
+        return Files.exists(copyMarker);
+    }
+
+    /** Needs no sync, because its loss only repeats the copy. */
+    void markCopied() throws IOException {
+        Files.createDirectories(layout);
+        FileChannel.open(copyMarker, CREATE, WRITE).close();
     }
 
     /** Returns the file of each registered cluster, by id. */

@@ -1,14 +1,15 @@
 package com.dinvale.modelpool.artifact.store;
 
 import com.dinvale.modelpool.api.OperationFailedException;
-import com.dinvale.modelpool.api.format.ByteSource;
 import com.dinvale.modelpool.api.format.FormatDetector;
 import com.dinvale.modelpool.api.format.Inspection;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.RetainedArtifacts;
+import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.artifact.StoredArtifact;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,13 +50,34 @@ record LocalStore(String id, StoreDirectory directory, ClusterRegistry clusters)
         Map<String, Inspection> inspections = new HashMap<>();
         for (String digest : digests) {
             try {
-                inspections.put(
-                        digest, FormatDetector.inspectStored(ByteSource.ofFile(directory.getContentFile(digest))));
-            } catch (NoSuchFileException e) {
-                // An absent artifact is left out of the reply.
+                inspections.put(digest, inspectArtifact(digest));
+            } catch (NoSuchFileException | OperationFailedException e) {
+                // An absent or damaged artifact is left out of the reply.
             }
         }
         return inspections;
+    }
+
+    /** Throws {@link OperationFailedException} if the content is damaged, because the result decides a model's runtime. */
+    private Inspection inspectArtifact(String digest) throws IOException {
+        try {
+            return inspectVerified(digest);
+        } catch (IOException | OperationFailedException e) {
+            // This rebuilds the manifest if only that is missing or damaged.
+            directory.checkArtifact(digest);
+            return inspectVerified(digest);
+        }
+    }
+
+    private Inspection inspectVerified(String digest) throws IOException {
+        VerifiedSource source = new VerifiedSource(
+                directory.getContentFile(digest),
+                ChunkManifest.decodeStored(Files.readAllBytes(directory.getManifestFile(digest)), digest));
+        Inspection inspection = FormatDetector.inspectStored(source);
+        if (source.hasFailed()) {
+            throw new OperationFailedException("the content of " + digest + " does not match its manifest");
+        }
+        return inspection;
     }
 
     @Override

@@ -25,7 +25,8 @@ import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies to this store every artifact that another store has, and that it lacks or has damaged. It deletes nothing. */
+/** Copies to this store every artifact that another store has, and that it lacks or has damaged, and to a new disk the
+ * registrations of the clusters. It deletes nothing. */
 final class Refiller implements BackgroundTask.Round {
     private static final int CONCURRENT_COPIES = 4;
     private static final Logger LOG = LoggerFactory.getLogger(Refiller.class);
@@ -65,6 +66,7 @@ final class Refiller implements BackgroundTask.Round {
                 .forEach(source -> sourcesByDigest
                         .computeIfAbsent(source.entry().digest(), _ -> new ArrayList<>())
                         .add(source));
+        copyRegistrations();
         long startNanos = System.nanoTime();
         local.listArtifacts(null).stream()
                 .filter(entry -> entry.copyCount() > 0)
@@ -77,6 +79,29 @@ final class Refiller implements BackgroundTask.Round {
                 .gather(Gatherers.mapConcurrent(CONCURRENT_COPIES, this::refillArtifact))
                 .forEach(copied -> missingCount.addAndGet(copied ? -1 : 0));
         return listingTime;
+    }
+
+    /** Runs only until each peer has answered once, because an operator deletes a registration from one store after the other. */
+    private void copyRegistrations() {
+        if (peers.isEmpty() || local.clusters().isCopied()) {
+            return;
+        }
+        List<StoreClient> reachable =
+                peers.stream().filter(peer -> !unreachablePeers.contains(peer)).toList();
+        try {
+            for (StoreClient peer : reachable) {
+                for (String clusterId : peer.listClusters().keySet()) {
+                    if (!local.listClusters().containsKey(clusterId)) {
+                        local.registerCluster(clusterId);
+                    }
+                }
+            }
+            if (reachable.size() == peers.size()) {
+                local.clusters().markCopied();
+            }
+        } catch (IOException | OperationFailedException e) {
+            LOG.warn("cannot copy the clusters' registrations from the other stores: {}", e.getMessage());
+        }
     }
 
     private List<Source> listSources(StoreClient peer) {

@@ -352,14 +352,15 @@ public final class StoreClient implements ArtifactStore, StoreOperations {
         if (credential != null) {
             builder.header("Authorization", "Bearer " + credential);
         }
+        boolean upload = request.method().equals("PUT");
         return http.sendRequest(
                 builder.build(),
                 request.otherStatus(),
                 () -> peerId != null
-                        ? !http.probeStore(url)
+                        ? !http.probeStore(url, false)
                         : !otherUrls.isEmpty()
-                                && !http.probeStore(url)
-                                && otherUrls.stream().anyMatch(http::probeStore));
+                                && !http.probeStore(url, upload)
+                                && otherUrls.stream().anyMatch(other -> http.probeStore(other, upload)));
     }
 
     @Override

@@ -109,8 +109,17 @@ final class StoreGroup implements StoreOperations, AutoCloseable {
                 .filter(digest -> !inspections.containsKey(digest))
                 .toList();
         if (!absent.isEmpty()) {
-            collectReplies("an inspection", majorityCount, store -> store.inspectArtifacts(absent))
+            // The slowest store may have the only intact copy.
+            Predicate<List<Map<String, Inspection>>> allFound = replies ->
+                    absent.stream().allMatch(digest -> replies.stream().anyMatch(reply -> reply.containsKey(digest)));
+            collectReplies("an inspection", majorityCount, allFound, store -> store.inspectArtifacts(absent))
                     .forEach(inspections::putAll);
+        }
+        for (StoredArtifact copy : local.directory().listEntries(absent)) {
+            if (!inspections.containsKey(copy.digest()) && copy.copyCount() == 0) {
+                throw new OperationFailedException(copy.digest()
+                        + " is damaged and must be pushed again: no store that answers has an intact copy");
+            }
         }
         return inspections;
     }

@@ -27,7 +27,7 @@ final class StoreHttpClient implements AutoCloseable {
     static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+    static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
     private final Supplier<Optional<SSLContext>> tlsContexts;
     private @Nullable HttpClient http;
@@ -83,16 +83,21 @@ final class StoreHttpClient implements AutoCloseable {
         return "the store at " + url.getScheme() + "://" + url.getRawAuthority();
     }
 
-    /** Returns whether the store answers promptly, which tells a long request from a paused or partitioned store. */
-    boolean probeStore(URI url) {
-        HttpRequest request = HttpRequest.newBuilder(url.resolve("/v2/health/live"))
+    /**
+     * Returns whether the store answers promptly, which tells a long request from a paused or partitioned store. With
+     * {@code checksDisk}, its disk must complete a write too.
+     */
+    boolean probeStore(URI url, boolean checksDisk) {
+        HttpRequest request = HttpRequest.newBuilder(
+                        url.resolve(checksDisk ? StoreRoutes.DISK_PROBE_PATH : "/v2/health/live"))
                 .timeout(PROBE_TIMEOUT)
                 .build();
         try {
-            return getHttpClient()
-                            .send(request, HttpResponse.BodyHandlers.discarding())
-                            .statusCode()
-                    == 200;
+            int status = getHttpClient()
+                    .send(request, HttpResponse.BodyHandlers.discarding())
+                    .statusCode();
+            // A store of release 0.5.0 has no probe of its disk.
+            return status == 200 || (checksDisk && status == 404);
         } catch (IOException e) {
             return false;
         } catch (InterruptedException e) {

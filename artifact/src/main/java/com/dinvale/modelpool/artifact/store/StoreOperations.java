@@ -22,7 +22,7 @@ interface StoreOperations {
     /** Returns false if the artifact is absent, or was pushed or retained within {@code minimumIdleTime}. */
     boolean deleteArtifact(String digest, Duration minimumIdleTime, @Nullable String grant) throws IOException;
 
-    /** Returns the models in those of {@code digests} that are stored. */
+    /** Returns the models in those of {@code digests} that are stored and not found damaged. */
     Map<String, Inspection> inspectArtifacts(List<String> digests) throws IOException;
 
     void registerCluster(String clusterId) throws IOException;

@@ -18,6 +18,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
@@ -43,6 +44,7 @@ public final class StoreRoutes {
     static final String FORMATS_PATH = "/v1/formats";
     static final String GRANTS_PATH = "/v1/grants";
     static final String CLUSTERS_PATH = "/v1/clusters";
+    static final String DISK_PROBE_PATH = "/v2/health/disk";
     /** As many as fit the request line. */
     static final int MAX_RETAIN_DIGESTS = 400;
 
@@ -62,6 +64,7 @@ public final class StoreRoutes {
     private final LocalStore local;
     private final StoreGroup group;
     private final Scrubber scrubber;
+    private final DiskProbe diskProbe;
     private final Security security;
     private final Path tokenFile;
     private final String encodedZone;
@@ -79,6 +82,7 @@ public final class StoreRoutes {
         this.local = local;
         this.group = group;
         this.scrubber = scrubber;
+        diskProbe = new DiskProbe(node.dataDirectory());
         security = node.security();
         tokenFile = settings.tokenFile();
         encodedZone = URLEncoder.encode(node.zone(), StandardCharsets.UTF_8);
@@ -131,7 +135,7 @@ public final class StoreRoutes {
     @Nullable
     FullHttpResponse checkAccess(HttpCall call) {
         StoreGrant.Access required = switch (call.method().name()) {
-            case "PUT" -> StoreGrant.Access.WRITE;
+            case "PUT" -> StoreGrant.Access.UPLOAD;
             case "DELETE" -> StoreGrant.Access.DELETE;
             default -> StoreGrant.Access.READ;
         };
@@ -151,7 +155,11 @@ public final class StoreRoutes {
         String rootToken = SecretFiles.readToken(tokenFile);
         // A grant that could obtain another would outlive the revocation of its holder's token.
         StoreGrant grant = issuance ? null : StoreGrant.parseCredential(credential, rootToken, local.id());
-        if (grant != null && grant.allowsAccess(required, Instant.now())) {
+        boolean lookup =
+                call.method().equals(HttpMethod.POST) && call.uri().path().equals(ARTIFACTS_PATH);
+        if (grant != null
+                && (grant.allowsAccess(required, Instant.now())
+                        || (lookup && grant.allowsAccess(StoreGrant.Access.UPLOAD, Instant.now())))) {
             return null;
         }
         boolean root = MessageDigest.isEqual(
@@ -168,7 +176,7 @@ public final class StoreRoutes {
                         call.method() + " needs the store's admin token"
                                 + (issuance
                                         ? ""
-                                        : required == StoreGrant.Access.WRITE
+                                        : required == StoreGrant.Access.UPLOAD
                                                 ? " or a grant to write"
                                                 : ", a grant or a node's certificate"));
     }
@@ -212,6 +220,10 @@ public final class StoreRoutes {
                 case "POST " + ARTIFACTS_PATH -> retainArtifacts(stores, call);
                 case "GET " + FORMATS_PATH -> createJson(stores.inspectArtifacts(parseDigests(call, "digests")));
                 case "POST " + GRANTS_PATH -> issueGrant(stores, call);
+                case "GET " + DISK_PROBE_PATH ->
+                    diskProbe.probeDisk(StoreHttpClient.PROBE_TIMEOUT)
+                            ? createJson(Map.of())
+                            : HttpReply.createError(503, "the disk has not completed a write");
                 case "GET " + CLUSTERS_PATH -> createJson(stores.listClusters());
                 case "POST " + CLUSTERS_PATH -> registerCluster(stores, call);
                 default -> endpoints.handleCall(call).join();
