@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.core.VirtualScheduler;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -188,6 +189,55 @@ class RollbackDetectorTest {
                         .setGateway(GatewaySpec.newBuilder().setLinkAddress(gatewayId + ":1"))
                         .build(),
                 PolicyVersion.newBuilder().setRevision(revision).setSegmentId(7).build());
+    }
+
+    @Test
+    @ExpectedFailure(
+            journal = "restore-ignores-newer-gateways.md",
+            message = "cause after a late holder of a dropped change")
+    void gatewayThatMissedAForcedRestoreRevealsTheChangeThatItDropped() {
+        Policy.Builder policy = PolicyLineage.extendLineage(createPolicy("a").setRevision(1), 7, false);
+        RollbackDetector detector =
+                createDetector(PolicyLineage.extendLineage(PolicyLineage.skipToRevision(policy, 5), 8, true));
+        sendHello(detector, "a", 5);
+
+        sendRegisteredHello(detector, "late", 3);
+
+        assertThat(detector.getCause())
+                .as("cause after a late holder of a dropped change")
+                .isNotEmpty();
+    }
+
+    /** The later epoch has removed a and b by force, and c shows it to the old controllers. */
+    @Test
+    @ExpectedFailure(journal = "gateway-from-copy-stops-pool.md", message = "cause after a real recovery")
+    void removedGatewaysOverruleNoGatewayOfARealRecovery() {
+        RollbackDetector detector = createDetector(createPolicy("a", "b", "c"));
+        Stream.of("a", "b").forEach(id -> sendHello(detector, id, 5));
+
+        sendRegisteredHello(detector, "c", 2L << 40);
+
+        assertThat(detector.getCause()).as("cause after a real recovery").isNotEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "rollback-after-gateway-restart.md", message = "verification by a renamed gateway")
+    void gatewayWithItsOwnDiskVerifiesTheHistoryUnderANewId() {
+        RollbackDetector detector = createDetector(
+                Policy.newBuilder().addGateways(MEMBER.toBuilder().setStorageId(1)));
+
+        detector.recordHello(
+                NodeHello.newBuilder()
+                        .setNodeId("renamed")
+                        .setResumed(true)
+                        .setGateway(GatewaySpec.newBuilder().setStorageId(1))
+                        .build(),
+                PolicyVersion.newBuilder().setRevision(5).build());
+        clock.advanceBy(60 * SECOND);
+
+        assertThat(detector.awaitVerification())
+                .as("verification by a renamed gateway")
+                .isDone();
     }
 
     @Test

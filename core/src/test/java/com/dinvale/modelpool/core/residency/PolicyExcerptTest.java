@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.residency;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
@@ -15,6 +16,7 @@ import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.core.policy.ExcerptFeed;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -165,6 +167,29 @@ class PolicyExcerptTest {
         worker.core.onLeaderLost();
         worker.session.onMessage(relay, null);
         assertThat(worker.core.getPolicy().getRevision()).isEqualTo(6);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "reused-revision.md", message = "revision after the relay of a copy")
+    void workerWithoutALeaderIgnoresTheHistoryOfACopiedCluster() {
+        PolicySnapshot original = createPolicy("cluster", 5, "first");
+        assignModel(
+                "first",
+                original.replaceSettings(PolicyLineage.extendLineage(original.getSettings().toBuilder(), 1, false)));
+        PolicySnapshot copy = createPolicy("cluster", 6);
+        worker.core.onLeaderLost();
+
+        worker.session.onMessage(
+                GatewayMessage.newBuilder()
+                        .setPolicyExcerpt(copy.replaceSettings(
+                                        PolicyLineage.extendLineage(copy.getSettings().toBuilder(), 2, false))
+                                .createExcerpt(List.of("first")))
+                        .build(),
+                null);
+
+        assertThat(worker.core.getPolicy().getRevision())
+                .as("revision after the relay of a copy")
+                .isEqualTo(5);
     }
 
     @Test
