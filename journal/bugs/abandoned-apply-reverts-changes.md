@@ -8,6 +8,6 @@
 
 **Cost.** A slow `apply` whose caller still waits gets that 503 too, where it used to overwrite the later change.
 
-**Limit.** The order is that of arrival at the leader. A call that a paused follower or the network holds back has an unknown outcome, and can still commit; a `revision` in the file excludes that.
+**Limit.** The order was that of arrival at the leader; see [the later fix](delayed-change-reverts-later-one.md).
 
 **Test.** `ApprovalRaceTest.callThatWaitsForTheStoreRevertsNoLaterOne`. The timeout has none.

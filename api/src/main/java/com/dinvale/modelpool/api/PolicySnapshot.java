@@ -17,7 +17,9 @@ import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -96,12 +98,7 @@ public final class PolicySnapshot {
 
     private static List<String> listTerms(ModelPolicy model) {
         List<String> terms = new ArrayList<>();
-        model.getApprovedList().forEach(artifact -> terms.add(artifact.getDigest()));
-        model.getApprovedList().stream()
-                .filter(ApprovedArtifact::hasEnvironment)
-                .map(artifact -> artifact.getEnvironment().getDigest())
-                .distinct()
-                .forEach(terms::add);
+        listArtifacts(model).forEach(artifact -> terms.add(artifact.getDigest()));
         if (hasReserve(model)) {
             terms.add(RESERVED);
         }
@@ -109,6 +106,30 @@ public final class PolicySnapshot {
             terms.add(SUPERVISED);
         }
         return terms;
+    }
+
+    /**
+     * Returns every stored file that {@code model} refers to, each once and without a nested one: its approved artifacts, and
+     * then their environments. Deletions, revocations and restores all rely on this list.
+     */
+    public static List<ApprovedArtifact> listArtifacts(ModelPolicy model) {
+        if (model.getApprovedCount() == 1 && !model.getApproved(0).hasEnvironment()) {
+            return model.getApprovedList();
+        }
+        Map<String, ApprovedArtifact> artifacts = new LinkedHashMap<>();
+        for (ApprovedArtifact artifact : model.getApprovedList()) {
+            artifacts.put(
+                    artifact.getDigest(),
+                    artifact.hasEnvironment()
+                            ? artifact.toBuilder().clearEnvironment().build()
+                            : artifact);
+        }
+        for (ApprovedArtifact artifact : model.getApprovedList()) {
+            if (artifact.hasEnvironment()) {
+                artifacts.putIfAbsent(artifact.getEnvironment().getDigest(), artifact.getEnvironment());
+            }
+        }
+        return List.copyOf(artifacts.values());
     }
 
     public static boolean hasReserve(ModelPolicy model) {
@@ -260,9 +281,19 @@ public final class PolicySnapshot {
         return models.findByTerm(digest, model -> findApproval(model, digest) != null);
     }
 
-    /** Returns the approval of {@code digest} for any model, or null if none approves it. */
+    /** Returns the entry of {@code digest} in {@link #listArtifacts} of any model, or null if no model refers to it. */
     public @Nullable ApprovedArtifact findArtifact(String digest) {
-        return findApproval(findApprovingModel(digest), digest);
+        return findArtifact(models.findByTerm(digest, model -> findArtifact(model, digest) != null), digest);
+    }
+
+    /** Returns the entry of {@code digest} in {@link #listArtifacts} of {@code model}, or null. */
+    public static @Nullable ApprovedArtifact findArtifact(@Nullable ModelPolicy model, String digest) {
+        for (ApprovedArtifact artifact : model == null ? List.<ApprovedArtifact>of() : listArtifacts(model)) {
+            if (artifact.getDigest().equals(digest)) {
+                return artifact;
+            }
+        }
+        return null;
     }
 
     /** Also lists the models that have {@code digest} as an environment. */

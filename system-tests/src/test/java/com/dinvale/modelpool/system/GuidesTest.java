@@ -70,6 +70,7 @@ class GuidesTest {
         String checks = """
                 failed=$(modelpool events --kind failure --limit 1 | grep -o 'sha256:[0-9a-f]*')
                 modelpool revoke flagger "$failed"
+                modelpool revoke flagger 2
                 modelpool rollout start flagger 1
                 """;
 

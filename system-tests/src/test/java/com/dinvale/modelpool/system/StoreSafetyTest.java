@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.client.admin.AdminReply;
 import com.dinvale.modelpool.launcher.ClusterSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +83,38 @@ class StoreSafetyTest {
         assertThat(cluster.runCommand("artifacts", "gc").requireSuccess()).contains("Deleted 0");
         ageArtifact(digest);
         assertThat(cluster.runCommand("artifacts", "gc").requireSuccess()).contains("Deleted 1");
+    }
+
+    @Test
+    void gcKeepsAnEnvironmentAndALimitedTokenSeesNoOtherModel() throws IOException {
+        String digest = cluster.pushModel("a", 1, 0);
+        String environment = cluster.pushModel("b", 1, 0);
+        cluster.applyPool(
+                "models: [{name: triage, runtime: python, approved_digests: ['%s'], environment: '%s', quota: {rate: 1}}]"
+                        .formatted(digest, environment));
+        ageArtifact(environment);
+        AdminClient client = cluster.getAdminClient();
+        String token = client.sendRequest(
+                        "POST", "/v1/tokens", "{\"name\":\"team\",\"role\":\"change\",\"models\":[\"fraud-*\"]}")
+                .requireSuccess()
+                .path("token")
+                .asString();
+        Function<String, AdminReply> teamReader = path ->
+                client.sendRequest("GET", path, null, Map.of("Authorization", "Bearer " + token), TestCluster.TIMEOUT);
+
+        assertThat(cluster.runCommand("artifacts", "gc").requireSuccess()).contains("Deleted 0");
+        assertThat(client.sendRequest("DELETE", "/v1/artifacts/" + environment, null)
+                        .status())
+                .isEqualTo(409);
+        assertThat(getStoredFile(environment, "")).exists();
+        assertThat(teamReader.apply("/v1/artifacts").status()).isEqualTo(403);
+        assertThat(teamReader.apply("/v1/members").status()).isEqualTo(403);
+        assertThat(teamReader
+                        .apply("/v1/models")
+                        .requireSuccess()
+                        .required("model_count")
+                        .asInt())
+                .isZero();
     }
 
     @Test

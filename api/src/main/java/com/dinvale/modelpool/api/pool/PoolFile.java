@@ -40,13 +40,29 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param revision the revision that the file was read at
  * @param models after parsing, they lack what only the store knows: artifact sizes, manifest hashes and derived memory
+ * @param omitsModels whether the file has only tenants, and no key {@code models}
  */
-public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<TenantPolicy> tenants) {
+public record PoolFile(
+        OptionalLong revision, List<ModelPolicy> models, List<TenantPolicy> tenants, boolean omitsModels) {
     public static final int MAX_BYTES = 128 << 20;
     public static final int MAX_MODELS = 200_000;
 
     private static final Pattern OTHER_SPACE = Pattern.compile("[\\t\\u00a0\\u2000-\\u200a\\u202f\\u3000]");
     private static final Pattern TAB_INDENTATION = Pattern.compile("^ *+\\t[ \\t]*+\\S", Pattern.MULTILINE);
+
+    public PoolFile(OptionalLong revision, List<ModelPolicy> models, List<TenantPolicy> tenants) {
+        this(revision, models, tenants, false);
+    }
+
+    /** Throws if {@code prune} would remove every model, although the file says nothing about models. */
+    public void checkPrunable() {
+        if (omitsModels) {
+            throw new InvalidInputException(
+                    "the pool file has tenants but no models, so prune would remove every model;"
+                            + " use merge to set only these tenants, or edit the output of 'modelpool get' to remove a tenant."
+                            + " To remove every model, add 'models: []'");
+        }
+    }
 
     /** Reads JSON if the name ends in {@code .json}, and otherwise YAML. {@code -} is standard input. */
     public static PoolFile readFile(Path file) {
@@ -143,7 +159,8 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<Ten
         List<ModelPolicy> models = new ArrayList<>();
         Set<String> names = new HashSet<>();
         boolean hasTenants = fields.hasKey("tenants");
-        for (Object entry : hasTenants && !fields.hasKey("models") ? List.of() : fields.getList("models", MAX_MODELS)) {
+        boolean omitsModels = hasTenants && !fields.hasKey("models");
+        for (Object entry : omitsModels ? List.of() : fields.getList("models", MAX_MODELS)) {
             ModelPolicy model = ModelSchema.parseModel(models.size(), entry);
             if (!names.add(model.getName())) {
                 throw new InvalidInputException(
@@ -156,17 +173,18 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models, List<Ten
                         ? OptionalLong.of(fields.getInteger("revision", 0, Long.MAX_VALUE))
                         : OptionalLong.empty(),
                 List.copyOf(models),
-                hasTenants
-                        ? TenantSchema.parseTenants(fields.getList("tenants", TenantSchema.MAX_TENANTS))
-                        : List.of());
+                hasTenants ? TenantSchema.parseTenants(fields.getList("tenants", TenantSchema.MAX_TENANTS)) : List.of(),
+                omitsModels);
     }
 
     /** Returns the file as maps, lists and scalars. */
     public Map<String, Object> formatTree() {
         Map<String, Object> tree = new LinkedHashMap<>();
         revision.ifPresent(value -> tree.put("revision", value));
-        tree.put("models", models.stream().map(ModelSchema::formatModel).toList());
-        if (!tenants.isEmpty()) {
+        if (!omitsModels) {
+            tree.put("models", models.stream().map(ModelSchema::formatModel).toList());
+        }
+        if (omitsModels || !tenants.isEmpty()) {
             tree.put("tenants", tenants.stream().map(TenantSchema::formatTenant).toList());
         }
         return tree;

@@ -83,7 +83,7 @@ public final class TenantSchema {
             TenantPolicy previous = remaining.remove(tenant.getName());
             if (previous == null) {
                 lines.add("+ tenant " + tenant.getName() + ": " + describeLimits(tenant));
-            } else if (!previous.equals(tenant)) {
+            } else if (!hasSameLimits(previous, tenant)) {
                 lines.add("~ tenant " + tenant.getName() + ": " + describeLimits(previous) + " -> "
                         + describeLimits(tenant));
             }
@@ -97,7 +97,13 @@ public final class TenantSchema {
                 + (tenant.getQuotaRate() > 0 ? ", quota.rate " + ModelSchema.formatNumber(tenant.getQuotaRate()) : "");
     }
 
-    private static Map<String, TenantPolicy> indexTenants(List<TenantPolicy> tenants) {
+    /** Returns whether the two have the same entry in a pool file, which has no revision. */
+    public static boolean hasSameLimits(TenantPolicy first, TenantPolicy second) {
+        return first.toBuilder().setRevision(second.getRevision()).build().equals(second);
+    }
+
+    /** Returns a mutable map of {@code tenants} by name. */
+    public static Map<String, TenantPolicy> indexTenants(List<TenantPolicy> tenants) {
         Map<String, TenantPolicy> index = new TreeMap<>();
         tenants.forEach(tenant -> index.put(tenant.getName(), tenant));
         return index;

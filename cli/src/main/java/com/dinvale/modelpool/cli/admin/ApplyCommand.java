@@ -40,7 +40,12 @@ public final class ApplyCommand extends ChangeCommand {
         request = CompletableFuture.supplyAsync(
                         () -> PoolFile.readFile(file),
                         task -> Thread.ofPlatform().daemon().start(task))
-                .thenApply(pool -> new Request(pool.formatJson(), pool.revision()));
+                .thenApply(pool -> {
+                    if (prune && !merge) {
+                        pool.checkPrunable();
+                    }
+                    return new Request(pool.formatJson(), pool.revision());
+                });
     }
 
     @Override

@@ -30,7 +30,7 @@ public final class RevokeCommand extends EditCommand {
     @Override
     protected void runCommand(AdminClient client) {
         name = arguments.size() == 2 ? arguments.getFirst() : null;
-        digest = VersionLookup.resolveDigest(client, name, arguments.getLast(), List::of);
+        digest = VersionLookup.resolveRevocation(client, name, arguments.getLast());
         editModels(
                 client, name, "revoke " + String.join(" ", arguments), false, model -> removeApproval(client, model));
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Turns the version in a command into a digest. */
 final class VersionLookup {
@@ -56,12 +57,33 @@ final class VersionLookup {
                                 + ModelVersions.describeVersions(models.getFirst()));
     }
 
+    /** As {@link #resolveDigest}, and also accepts a label that the revocation of its digest has removed, so that it can be repeated. */
+    static String resolveRevocation(AdminClient client, @Nullable String name, String text) {
+        if (name != null
+                && !Digests.isDigest(text)
+                && !EditCommand.fetchModel(client, name).containsVersionLabels(text)) {
+            for (JsonNode entry : listRevocations(client, name).reversed()) {
+                if (entry.path("labels")
+                        .valueStream()
+                        .anyMatch(label -> label.asString().equals(text))) {
+                    return entry.path("digest").asString();
+                }
+            }
+        }
+        return resolveDigest(client, name, text, List::of);
+    }
+
     static List<String> listRevokedDigests(AdminClient client, @Nullable String name) {
+        return listRevocations(client, name).stream()
+                .map(entry -> entry.path("digest").asString())
+                .toList();
+    }
+
+    private static List<JsonNode> listRevocations(AdminClient client, @Nullable String name) {
         return client.getJson("/v1/revocations")
                 .path("revocations")
                 .valueStream()
                 .filter(entry -> name == null || entry.path("model").asString().equals(name))
-                .map(entry -> entry.path("digest").asString())
                 .toList();
     }
 }

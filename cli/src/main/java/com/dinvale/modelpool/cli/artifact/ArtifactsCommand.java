@@ -75,7 +75,7 @@ public final class ArtifactsCommand {
             return entries.addObject().put("digest", digest);
         }
 
-        /** Returns the models that approve each digest, from a linearizable read. */
+        /** Returns the models that approve each digest, also as an environment, from a linearizable read. */
         final Map<String, List<String>> readApprovals() {
             try (AdminClient client = cluster.createAdminClient()) {
                 return readApprovals(client);
@@ -84,11 +84,10 @@ public final class ArtifactsCommand {
 
         static Map<String, List<String>> readApprovals(AdminClient client) {
             Map<String, List<String>> models = new TreeMap<>();
-            for (JsonNode model : client.getJson("/v1/pool").required("models")) {
-                model.required("approved_digests")
-                        .forEach(digest -> models.computeIfAbsent(digest.asString(), unused -> new ArrayList<>())
-                                .add(model.path("name").asString()));
-            }
+            client.getJson("/v1/artifacts")
+                    .required("models_by_digest")
+                    .forEachEntry((digest, names) -> models.put(
+                            digest, names.valueStream().map(JsonNode::asString).toList()));
             return models;
         }
     }

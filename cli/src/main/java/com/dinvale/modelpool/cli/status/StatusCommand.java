@@ -168,6 +168,10 @@ public final class StatusCommand extends AdminCommand {
                 .allMatch(worker -> worker.path("zone").asString("").isEmpty())) {
             return;
         }
+        JsonNode gateways = fetchIfAvailable(client, "/v1/gateways");
+        if (gateways.isMissingNode()) {
+            return;
+        }
         Map<String, ObjectNode> rows = new TreeMap<>();
         countByZone(
                 rows,
@@ -177,7 +181,7 @@ public final class StatusCommand extends AdminCommand {
         countByZone(
                 rows,
                 "gateways",
-                client.getJson("/v1/gateways").path("gateways"),
+                gateways.path("gateways"),
                 node -> node.path("connected").asBoolean());
         countByZone(
                 rows,

@@ -19,8 +19,10 @@ import tools.jackson.databind.json.JsonMapper;
  * @param parameters the query parameters, and the variables of the route's pattern
  * @param ifMatch the {@code If-Match} header; empty if there is none
  * @param body a heap buffer
+ * @param arrivalNanos when the call reached the machine of any controller, by the clock of the leader's event loop
  */
-public record AdminRequest(Author author, Map<String, String> parameters, String ifMatch, ByteBuffer body) {
+public record AdminRequest(
+        Author author, Map<String, String> parameters, String ifMatch, ByteBuffer body, long arrivalNanos) {
     public @Nullable String findParameter(String name) {
         return parameters.get(name);
     }

@@ -67,7 +67,7 @@ public final class AdminServer implements HttpHandler {
         return CompletableFuture.runAsync(
                         () -> {
                             if (!rootToken.matchesHash(hash)) {
-                                checkNamedToken(hash);
+                                checkNamedToken(hash, "/v1/store");
                             }
                         },
                         executor)
@@ -99,6 +99,7 @@ public final class AdminServer implements HttpHandler {
         ForwardedCall.Builder builder = ForwardedCall.newBuilder()
                 .setMethod(call.method().name())
                 .setUri(call.uri().uri())
+                .setArrivalNanos(call.arrivalNanos())
                 .setIfMatch(String.join(",", call.headers().getAll(HttpHeaderNames.IF_MATCH)))
                 .setBody(UnsafeByteOperations.unsafeWrap(call.body()));
         if (call.headers().contains(HttpHeaderNames.IF_MATCH)
@@ -136,10 +137,10 @@ public final class AdminServer implements HttpHandler {
         return reply;
     }
 
-    /** Only the root token may replace the cluster's state. */
+    /** Only the root token may replace the cluster's state, and no token that is limited to some models may read it. */
     private ForwardedReply runLocalRoute(ForwardedCall call) {
         if (!call.getRootToken()) {
-            checkNamedToken(call.getTokenSha256());
+            checkNamedToken(call.getTokenSha256(), "/v1/gateways");
             if (!call.getMethod().equals("GET")) {
                 throw new AdminException(403, "this call needs the token of the controller's --admin-token-file");
             }
@@ -150,13 +151,16 @@ public final class AdminServer implements HttpHandler {
                 .join();
     }
 
-    /** Throws unless the leader accepts the token: this controller's own state may lack a creation or a revocation. */
-    private void checkNamedToken(ByteString tokenHash) {
+    /** Throws unless the leader lets the token read {@code path}: this controller's own state may lack a creation or a revocation. */
+    private void checkNamedToken(ByteString tokenHash, String path) {
         ForwardedReply reply = forwardCall(ForwardedCall.newBuilder()
                 .setMethod("GET")
-                .setUri("/v1/store")
+                .setUri(path)
                 .setTokenSha256(tokenHash)
                 .build());
+        if (reply.getStatus() == 403) {
+            throw new AdminException(403, "the token is limited to some models, and this call concerns the whole pool");
+        }
         if (reply.getStatus() != 200) {
             throw Replies.parseFailure(reply);
         }

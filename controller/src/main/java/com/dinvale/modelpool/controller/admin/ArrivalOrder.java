@@ -3,55 +3,69 @@ package com.dinvale.modelpool.controller.admin;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
 
 import com.dinvale.modelpool.api.pool.PoolFile;
-import com.dinvale.modelpool.core.policy.ChangeScope;
+import com.dinvale.modelpool.api.proto.HistoryEntry;
+import com.dinvale.modelpool.core.policy.Author;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 
 /**
- * Keeps a slow request from reverting a later one for the same models, which its caller may have sent after giving up.
- * Lives for one term, and is confined to the event loop.
+ * Keeps a slow request from reverting a later one for the same objects, which its caller may have sent after giving up. A subject
+ * is the name of an object, such as a model. Lives for one term, and is used only by the decisions of writes, which run one at a time.
  */
-final class ArrivalOrder {
+public final class ArrivalOrder {
+    /** Stands for every subject. */
+    static final List<String> ALL_SUBJECTS = List.of("*");
+
+    private static final long MAX_HISTORY_AGE_MILLIS = 86_400_000;
+
     private final long originNanos;
 
-    /** The latest arrival of an accepted request, after {@link #originNanos}, by model; least recently accepted first. */
-    private final SequencedMap<String, Long> offsetsByModel = new LinkedHashMap<>();
+    /** The latest arrival of an accepted request, after {@link #originNanos}, by subject; least recently accepted first. */
+    private final SequencedMap<String, Long> offsetsBySubject = new LinkedHashMap<>();
 
-    /** Holds for every model: that of a whole pool, or of a model that no longer fits {@link #offsetsByModel}. */
+    /** Holds for every subject: that of a whole pool, or of a subject that no longer fits {@link #offsetsBySubject}. */
     private long poolOffsetNanos;
 
     private long latestOffsetNanos;
 
-    ArrivalOrder(long originNanos) {
-        this.originNanos = originNanos;
+    /** Of the requests of earlier terms, only the history of {@code state} is known. Its last change counts for every subject. */
+    public ArrivalOrder(ReplicatedState state, long nowNanos) {
+        long lastChangeMillis = state.message().getHistoryList().reversed().stream()
+                .filter(entry -> !entry.getAuthor().equals(Author.SYSTEM.name()))
+                .mapToLong(HistoryEntry::getTimeMillis)
+                .findFirst()
+                .orElse(0);
+        originNanos = nowNanos
+                - Math.clamp(System.currentTimeMillis() - lastChangeMillis, 0, MAX_HISTORY_AGE_MILLIS) * 1_000_000;
     }
 
-    void checkNotOvertaken(ChangeScope scope, long arrivalNanos) {
-        long acceptedOffsetNanos = scope instanceof ChangeScope.WholePool
+    /** Records a request that sets {@code subjects}. Throws if it {@code changes} anything, and a later one has overtaken it. */
+    public void acceptRequest(List<String> subjects, long arrivalNanos, boolean changes) {
+        long offsetNanos = arrivalNanos - originNanos;
+        boolean all = subjects.equals(ALL_SUBJECTS);
+        long acceptedOffsetNanos = all
                 ? latestOffsetNanos
-                : scope.listNames().stream()
-                        .mapToLong(name -> offsetsByModel.getOrDefault(name, 0L))
+                : subjects.stream()
+                        .mapToLong(subject -> offsetsBySubject.getOrDefault(subject, 0L))
                         .reduce(poolOffsetNanos, Math::max);
-        if (acceptedOffsetNanos - (arrivalNanos - originNanos)
-                > ADMIN.maxReordering().toNanos()) {
+        if (changes && acceptedOffsetNanos - offsetNanos > ADMIN.maxReordering().toNanos()) {
             throw new AdminException(
                     503,
-                    "nothing has changed, because a later request has set the same models while this one was waiting;"
+                    "nothing has changed, because a later request may have set the same objects while this one was waiting;"
                             + " repeat it only to replace that request's result");
         }
-    }
-
-    void recordAcceptance(ChangeScope scope, long arrivalNanos) {
-        long offsetNanos = arrivalNanos - originNanos;
         latestOffsetNanos = Math.max(latestOffsetNanos, offsetNanos);
-        if (scope instanceof ChangeScope.WholePool) {
+        if (all) {
             poolOffsetNanos = Math.max(poolOffsetNanos, offsetNanos);
+            return;
         }
-        for (String name : scope.listNames()) {
-            offsetsByModel.putLast(name, Math.max(offsetNanos, offsetsByModel.getOrDefault(name, 0L)));
-            if (offsetsByModel.size() > PoolFile.MAX_MODELS) {
+        for (String subject : subjects) {
+            offsetsBySubject.putLast(subject, Math.max(offsetNanos, offsetsBySubject.getOrDefault(subject, 0L)));
+            if (offsetsBySubject.size() > PoolFile.MAX_MODELS) {
                 poolOffsetNanos = Math.max(
-                        poolOffsetNanos, offsetsByModel.pollFirstEntry().getValue());
+                        poolOffsetNanos, offsetsBySubject.pollFirstEntry().getValue());
             }
         }
     }

@@ -13,6 +13,7 @@ import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.RecentRevocations;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.policy.TenantRevisions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,7 @@ public final class Commands {
                                         ModelEntry.assignRevision(model, current.findModel(model.getName()), revision))
                                 .toList(),
                         List.of())
-                .replaceSettings(changed.getSettings().toBuilder()
+                .replaceSettings(TenantRevisions.assignRevisions(current.getSettings(), changed.getSettings(), revision)
                         .setClusterId(current.getSettings().getClusterId())
                         .setRevision(revision));
         ModelChanges changes = next.compareModels(current);

@@ -40,6 +40,7 @@ public final class CredentialRoutes {
     private final Supplier<Map<String, Integer>> memberPoller;
     private final Executor loop;
     private final Executor executor;
+    private final ArrivalOrder arrivals;
 
     /** A check in this term has found no node of an older release. */
     private boolean upgraded;
@@ -91,6 +92,7 @@ public final class CredentialRoutes {
         this.storeRoutes = storeRoutes;
         this.writer = writer;
         unconfirmed = new UnconfirmedChanges(writer);
+        arrivals = new ArrivalOrder(writer.getState(), System.nanoTime());
     }
 
     public void registerRoutes(AdminRoutes routes) {
@@ -185,7 +187,8 @@ public final class CredentialRoutes {
                 body,
                 token.hasScope()
                         ? List.of("name", "role", "models", "max_priority", "max_reserve_slots", "max_reserve_replicas")
-                        : List.of("name", "role"));
+                        : List.of("name", "role"),
+                token.hasScope() ? "" : ", and models with its limits");
         return checkFeature(token.hasScope() ? "the limit of a token to some models" : "")
                 .thenCompose(_ -> writer.commitChange(request.author(), state -> {
                     List<String> names = state.message().getAdminTokensList().stream()
@@ -193,6 +196,7 @@ public final class CredentialRoutes {
                             .map(AdminToken::getName)
                             .toList();
                     checkNewName("token", name, names.contains(name), names.size(), MAX_TOKENS);
+                    arrivals.acceptRequest(List.of("token " + name), request.arrivalNanos(), true);
                     return state.addTokenIds(StateCommand.newBuilder()
                             .setUnacknowledgedChange(
                                     attempt.createEntry().setSecretSha256(RootToken.hashSecret(secret)))
@@ -209,12 +213,12 @@ public final class CredentialRoutes {
                         state.policy().getRevision(), Map.of("name", name, "role", role, "token", secret)));
     }
 
-    /** A misspelled limit would otherwise create a token without it. */
-    private static void checkFields(JsonNode body, List<String> fields) {
+    /** A misspelled field would otherwise be ignored, and the rest of the change made. {@code suffix} ends the error message. */
+    static void checkFields(JsonNode body, List<String> fields, String suffix) {
         for (String field : body.propertyNames()) {
             if (!fields.contains(field)) {
-                throw new InvalidInputException("unknown field '" + field + "'; the fields are "
-                        + String.join(", ", fields) + (body.has("models") ? "" : ", and models with its limits"));
+                throw new InvalidInputException(
+                        "unknown field '" + field + "'; the fields are " + String.join(", ", fields) + suffix);
             }
         }
     }
@@ -270,6 +274,7 @@ public final class CredentialRoutes {
         return writer.commitChange(request.author(), state -> {
                     known.set(state.message().getAdminTokensList().stream()
                             .anyMatch(token -> token.getName().equals(name)));
+                    arrivals.acceptRequest(List.of("token " + name), request.arrivalNanos(), known.get());
                     return known.get()
                             ? state.addTokenIds(StateCommand.newBuilder()
                                     .addRemovedTokens(name)
@@ -291,6 +296,7 @@ public final class CredentialRoutes {
         JsonNode body = request.parseBody();
         String name = parseName("name", body.path("name"));
         List<String> models = parsePatterns(body.path("models"));
+        checkFields(body, List.of("name", "models", "tenant", "any_tenant"), "");
         JsonNode tenant = body.path("tenant");
         JsonNode anyTenant = body.path("any_tenant");
         if (!tenant.isMissingNode() && !tenant.isString()) {
@@ -324,6 +330,7 @@ public final class CredentialRoutes {
                             existing != null && !repeated,
                             policy.getKeyCount() - (repeated ? 1 : 0),
                             MAX_KEYS);
+                    arrivals.acceptRequest(List.of("key " + name), request.arrivalNanos(), true);
                     return Objects.requireNonNull(Commands.createPolicyChange(
                                     policy,
                                     addKey(policy, key),
@@ -351,6 +358,7 @@ public final class CredentialRoutes {
         return writer.commitAndAcknowledge(request.author(), WriteMode.PIPELINED, state -> {
                     PolicySnapshot policy = state.policy();
                     known.set(policy.findKey(name) != null);
+                    arrivals.acceptRequest(List.of("key " + name), request.arrivalNanos(), known.get());
                     return known.get()
                             ? Commands.createPolicyChange(
                                     policy,

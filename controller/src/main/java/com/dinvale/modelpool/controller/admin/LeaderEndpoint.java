@@ -66,7 +66,13 @@ public final class LeaderEndpoint {
     }
 
     public CompletableFuture<ByteString> handleForwarded(ByteString body) {
-        return handleCall(Futures.parseBody(ForwardedCall.parser(), body)).thenApply(ForwardedReply::toByteString);
+        ForwardedCall call = Futures.parseBody(ForwardedCall.parser(), body);
+        return call.getReadsClock()
+                ? CompletableFuture.completedFuture(ForwardedReply.newBuilder()
+                        .setClockNanos(System.nanoTime())
+                        .build()
+                        .toByteString())
+                : handleCall(call).thenApply(ForwardedReply::toByteString);
     }
 
     /** The reply has status 0 if this controller does not lead and has done nothing. */
@@ -149,7 +155,11 @@ public final class LeaderEndpoint {
         }
         checkScope(author, call.getMethod(), uri.path());
         AdminRequest request = new AdminRequest(
-                author, match.parameters(), call.getIfMatch(), call.getBody().asReadOnlyByteBuffer());
+                author,
+                match.parameters(),
+                call.getIfMatch(),
+                call.getBody().asReadOnlyByteBuffer(),
+                call.hasArrivalNanos() ? call.getArrivalNanos() : System.nanoTime());
         Supplier<CompletableFuture<ForwardedReply>> task = () ->
                 match.handler().handleRequest(request).thenApplyAsync(body -> Replies.createReply(200, body), executor);
         Leader leader =

@@ -19,6 +19,12 @@ import java.util.function.Supplier;
 
 /** Forwards an admin call to the leader, and retries during an election. A change is never sent twice. Blocks. */
 public final class LeaderForwarder {
+    private static final ForwardedCall CLOCK_QUERY = ForwardedCall.newBuilder()
+            .setReadsClock(true)
+            .setMethod("GET")
+            .setUri("/v1/store")
+            .setRootToken(true)
+            .build();
 
     private final String selfId;
     private final MemberSupervisor supervisor;
@@ -89,6 +95,26 @@ public final class LeaderForwarder {
         if (leaderId.equals(selfId)) {
             return localEndpoint.handleCall(call).join();
         }
+        return sendToPeer(leaderId, call.getMethod().equals("GET") ? call : convertArrival(leaderId, call));
+    }
+
+    /** Expresses the call's arrival by the leader's clock, so that its age also includes any delay on its way there. */
+    private ForwardedCall convertArrival(String leaderId, ForwardedCall call) {
+        ForwardedReply reply;
+        try {
+            reply = sendToPeer(leaderId, CLOCK_QUERY);
+        } catch (OperationFailedException e) {
+            throw new PeerNetwork.NotSentException(String.valueOf(e.getMessage()));
+        }
+        long ageNanos = System.nanoTime() - call.getArrivalNanos();
+        return reply.hasClockNanos()
+                ? call.toBuilder()
+                        .setArrivalNanos(reply.getClockNanos() - ageNanos)
+                        .build()
+                : call.toBuilder().clearArrivalNanos().build();
+    }
+
+    private ForwardedReply sendToPeer(String leaderId, ForwardedCall call) {
         CompletableFuture<ForwardedReply> reply = network.sendCall(
                         leaderId,
                         PeerRequest.newBuilder()

@@ -155,6 +155,7 @@ public final class MemberRoutes {
     private CompletableFuture<?> changeMembers(
             AdminRequest request, StateWriter writer, RaftGroupSpec group, Handover handover) {
         JsonNode body = request.parseBody();
+        CredentialRoutes.checkFields(body, List.of("add", "remove"), "");
         // The commit ends this term, so the entry is never removed. It counts only in the epoch that it has begun.
         UnacknowledgedChange entry = UnacknowledgedChange.newBuilder()
                 .setRequestSha256(hashChange(body))

@@ -19,9 +19,11 @@ import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeScope;
 import com.dinvale.modelpool.core.policy.EnvironmentApprovals;
+import com.dinvale.modelpool.core.policy.LabelRevocations;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.core.policy.ReserveCheck;
+import com.dinvale.modelpool.core.policy.TenantRevisions;
 import com.dinvale.modelpool.core.policy.TokenScopes;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
@@ -36,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -62,9 +65,16 @@ public final class PoolRoutes {
     private final long termStartRevision;
     private final ArrivalOrder arrivals;
 
-    /** A request that replaces the pool. {@code entry} is null in a dry run. */
+    /**
+     * A request that replaces the pool.
+     *
+     * @param entry null in a dry run
+     * @param revokedLabel null unless the request revokes the version with this label
+     */
     private record Submission(
-            AdminRequest request, @Nullable UnacknowledgedChange entry, long arrivalNanos) {}
+            AdminRequest request,
+            @Nullable UnacknowledgedChange entry,
+            @Nullable String revokedLabel) {}
 
     /** The reply to a change. {@code revision} is what the next change of the same scope takes as {@code If-Match}. */
     record ChangeResult(
@@ -84,7 +94,11 @@ public final class PoolRoutes {
 
     record HistoryView(long revision, String time, String author, String summary, List<String> changes) {}
 
-    record RevocationView(long revision, String model, String digest) {}
+    record RevocationView(
+            long revision,
+            String model,
+            String digest,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> labels) {}
 
     public PoolRoutes(
             StateWriter writer,
@@ -104,7 +118,7 @@ public final class PoolRoutes {
         unconfirmed = new UnconfirmedChanges(writer);
         termStartNanos = clock.getAsLong();
         termStartRevision = writer.getState().policy().getRevision();
-        arrivals = new ArrivalOrder(termStartNanos);
+        arrivals = new ArrivalOrder(writer.getState(), termStartNanos);
     }
 
     /** Parses a pool and looks its digest up, so that the first change loads no classes and opens no connection to the store. */
@@ -155,7 +169,7 @@ public final class PoolRoutes {
                 request -> CompletableFuture.completedFuture(getRollout(request.getParameter("model"))));
     }
 
-    /** Waits for the changes that are already decided, so that {@code artifacts gc} misses no approval whose lookup is old. */
+    /** Waits for the changes that are already decided, because {@code artifacts gc} of release 0.5.0 reads its approvals here. */
     private CompletableFuture<?> getPool(Author author) {
         return writer.commitChange(Author.SYSTEM, WriteMode.PIPELINED, _ -> null)
                 .thenApplyAsync(state -> formatPool(state.policy(), author), executor);
@@ -213,8 +227,11 @@ public final class PoolRoutes {
         return writer.getState().message().getRevocationsList().stream()
                 .filter(revocation -> digest == null || revocation.getDigest().equals(digest))
                 .filter(revocation -> author.mayAccess(revocation.getModel()))
-                .map(revocation ->
-                        new RevocationView(revocation.getRevision(), revocation.getModel(), revocation.getDigest()))
+                .map(revocation -> new RevocationView(
+                        revocation.getRevision(),
+                        revocation.getModel(),
+                        revocation.getDigest(),
+                        List.copyOf(revocation.getLabelsList())))
                 .toList();
     }
 
@@ -245,6 +262,9 @@ public final class PoolRoutes {
         }
         return replacePool(request, () -> {
             PoolFile file = PoolFile.parseJson(readBody(request));
+            if (request.hasFlag("prune")) {
+                file.checkPrunable();
+            }
             List<ModelPolicy> models = file.models();
             return createChange(
                     request,
@@ -321,26 +341,32 @@ public final class PoolRoutes {
     }
 
     private CompletableFuture<?> replacePool(AdminRequest request, Supplier<PoolChange> parser) {
+        String name = request.findParameter("name");
+        String label = name == null || !request.body().hasRemaining()
+                ? null
+                : LabelRevocations.findLabel(
+                        writer.getState(), name, request.parameters().getOrDefault("summary", ""));
         if (request.hasFlag("dry_run")) {
-            return parseAndCommit(new Submission(request, null, clock.getAsLong()), parser, Optional.empty())
+            return parseAndCommit(new Submission(request, null, label), parser, Optional.empty())
                     .thenApply(UnconfirmedChanges.Change::reply);
         }
-        return unconfirmed.runChange(
-                request,
-                request.body(),
+        Function<UnconfirmedChanges.Attempt, CompletableFuture<UnconfirmedChanges.Change>> committer =
                 attempt -> parseAndCommit(
-                        new Submission(request, attempt.createEntry().build(), clock.getAsLong()),
-                        parser,
-                        attempt.earlier()));
+                        new Submission(request, attempt.createEntry().build(), label), parser, attempt.earlier());
+        return label == null
+                ? unconfirmed.runChange(request, request.body(), committer)
+                : unconfirmed.runChange(request, committer);
     }
 
-    /** Returns the change of {@code revision}, unless a later one has changed a model in the scope of {@code change}. */
+    /** Returns the change of {@code revision}, unless a later one has changed a model or a tenant in the scope of {@code change}. */
     private static Optional<UnconfirmedChanges.Change> findLastChange(
             ReplicatedState state, PoolChange change, long revision) {
         boolean wholePool = change.scope() instanceof ChangeScope.WholePool;
         boolean superseded = change.scope().listNames().stream()
-                .map(state.policy()::findModel)
-                .anyMatch(model -> model == null ? !change.models().isEmpty() : model.getRevision() > revision);
+                        .map(state.policy()::findModel)
+                        .anyMatch(model -> model == null ? !change.models().isEmpty() : model.getRevision() > revision)
+                || !TenantRevisions.listChanged(state.policy().getSettings(), change.tenants())
+                        .isEmpty();
         return state.message().getHistoryList().reversed().stream()
                 .filter(entry -> entry.getChangesCount() > 0 && (wholePool || entry.getRevision() <= revision))
                 .findFirst()
@@ -404,7 +430,16 @@ public final class PoolRoutes {
                     change.checkPreconditions(state);
                     PolicySnapshot next =
                             change.applyModels(current, lookup.collectArtifacts(change, current, clock.getAsLong()));
-
+                    if (submission.revokedLabel() != null) {
+                        LabelRevocations.checkUnambiguous(
+                                current,
+                                next,
+                                request.getParameter("name"),
+                                submission.revokedLabel(),
+                                entry != null
+                                        && UnconfirmedChanges.findEntry(state, entry.getRequestSha256())
+                                                .isPresent());
+                    }
                     TokenScopes.checkGrant(request.author(), current, next);
                     if (next.compareModels(current).changed().stream().anyMatch(PolicySnapshot::hasReserve)) {
                         List<ModelPolicy> reserved = next.listReservedModels();
@@ -420,12 +455,8 @@ public final class PoolRoutes {
                     if (entry == null) {
                         return null;
                     }
-                    if (command != null) {
-                        arrivals.checkNotOvertaken(change.scope(), submission.arrivalNanos());
-                        command.setUnacknowledgedChange(entry);
-                    }
-                    arrivals.recordAcceptance(change.scope(), submission.arrivalNanos());
-                    return command;
+                    arrivals.acceptRequest(listSubjects(change), request.arrivalNanos(), command != null);
+                    return command == null ? null : command.setUnacknowledgedChange(entry);
                 })
                 .thenApply(state -> new UnconfirmedChanges.Change(
                         state.policy().getRevision(),
@@ -434,6 +465,10 @@ public final class PoolRoutes {
                     case ArtifactLookup.IncompleteException incomplete ->
                         lookUpAndCommit(
                                 submission, change, writer.getState().policy(), incomplete.getRequiredDigests());
+                    // The refusal says that the earlier revocation is in force.
+                    case LabelRevocations.AmbiguousLabelException _ ->
+                        writer.awaitAcknowledgement(writer.getState().policy().getRevision())
+                                .thenCompose(_ -> CompletableFuture.failedFuture(failure));
                     case ReserveCheck.CapacityException _
                     when clock.getAsLong() - termStartNanos
                             < SESSIONS.workerConnectTimeout().toNanos() ->
@@ -444,6 +479,16 @@ public final class PoolRoutes {
                                                 ADMIN.capacityRetryDelay().toMillis(), TimeUnit.MILLISECONDS, loop));
                     default -> CompletableFuture.failedFuture(failure);
                 });
+    }
+
+    /** No model's name has a space. */
+    private static List<String> listSubjects(PoolChange change) {
+        return change.scope() instanceof ChangeScope.WholePool
+                ? ArrivalOrder.ALL_SUBJECTS
+                : Stream.concat(
+                                change.scope().listNames().stream(),
+                                change.tenants().stream().map(tenant -> "tenant " + tenant.getName()))
+                        .toList();
     }
 
     /** The check of a reserve reads the planner, which knows only committed policies. */

@@ -1,7 +1,9 @@
 package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.core.lease.LeaseTiming;
@@ -11,7 +13,9 @@ import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.NodeLoop;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +63,13 @@ public final class StoreAccessRoutes {
     public void registerRoutes(AdminRoutes routes) {
         routes.addRoute("GET", "/v1/store", _ -> CompletableFuture.completedFuture(location));
         routes.addRoute("GET", "/v1/store/grant", request -> issueGrant(request.author(), StoreGrant.Access.READ));
-        routes.addRoute("POST", "/v1/store/grant", request -> issueGrant(request.author(), StoreGrant.Access.WRITE));
+        routes.addRoute(
+                "POST",
+                "/v1/store/grant",
+                request -> issueGrant(
+                        request.author(),
+                        request.author().isScoped() ? StoreGrant.Access.UPLOAD : StoreGrant.Access.WRITE));
+        routes.addRoute("GET", "/v1/artifacts", this::listApprovals);
         routes.addRoute("DELETE", "/v1/artifacts/{digest}?min_idle_seconds", this::deleteArtifact);
     }
 
@@ -69,6 +79,26 @@ public final class StoreAccessRoutes {
         long expiryNanos = lastGrantNanosByAuthor.getOrDefault(name, termStartNanos) + GRANT_NANOS;
         loop.schedule(Math.max(0, expiryNanos - loop.getNanos()), () -> expired.complete(null));
         return expired;
+    }
+
+    /**
+     * Lists the models that refer to each digest. A deletion relies on the whole list, so it is closed to a token that is limited
+     * to some models. It waits for the changes that are already decided, and so misses no approval whose lookup is old.
+     */
+    private CompletableFuture<?> listApprovals(AdminRequest request) {
+        return readSettledState(request.author())
+                .thenApplyAsync(
+                        state -> {
+                            Map<String, List<String>> namesByDigest = new TreeMap<>();
+                            for (ModelPolicy model : state.policy().listModels()) {
+                                PolicySnapshot.listArtifacts(model)
+                                        .forEach(artifact -> namesByDigest
+                                                .computeIfAbsent(artifact.getDigest(), _ -> new ArrayList<>())
+                                                .add(model.getName()));
+                            }
+                            return Map.of("models_by_digest", namesByDigest);
+                        },
+                        executor);
     }
 
     private CompletableFuture<?> issueGrant(Author author, StoreGrant.Access access) {

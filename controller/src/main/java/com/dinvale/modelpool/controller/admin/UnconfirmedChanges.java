@@ -55,7 +55,15 @@ final class UnconfirmedChanges {
     /** Calls {@code committer}, and completes with the acknowledged reply. {@code body} is equal in identical requests. */
     CompletableFuture<?> runChange(
             AdminRequest request, ByteBuffer body, Function<Attempt, CompletableFuture<Change>> committer) {
-        ByteString hash = hashRequest(request, body);
+        return runChange(hashRequest(request, request.ifMatch(), body), committer);
+    }
+
+    /** As the other overloads, for a request whose repetition has the same query, but is derived from a newer revision. */
+    CompletableFuture<?> runChange(AdminRequest request, Function<Attempt, CompletableFuture<Change>> committer) {
+        return runChange(hashRequest(request, "", ByteBuffer.allocate(0)), committer);
+    }
+
+    private CompletableFuture<?> runChange(ByteString hash, Function<Attempt, CompletableFuture<Change>> committer) {
         Attempt attempt =
                 new Attempt(hash, runningHashes.contains(hash) ? Optional.empty() : findEntry(writer.getState(), hash));
         runningHashes.add(hash);
@@ -76,20 +84,20 @@ final class UnconfirmedChanges {
                         _ -> StateCommand.newBuilder().setAcknowledgedRequestSha256(hash));
     }
 
-    private static Optional<UnacknowledgedChange> findEntry(ReplicatedState state, ByteString hash) {
+    static Optional<UnacknowledgedChange> findEntry(ReplicatedState state, ByteString hash) {
         return state.message().getUnacknowledgedChangesList().stream()
                 .filter(entry -> entry.getRequestSha256().equals(hash))
                 .findAny();
     }
 
-    private static ByteString hashRequest(AdminRequest request, ByteBuffer body) {
+    private static ByteString hashRequest(AdminRequest request, String ifMatch, ByteBuffer body) {
         MessageDigest hash = Digests.createSha256();
         hash.update(JsonMapper.shared()
                 .writeValueAsBytes(List.of(
                         request.author().name(),
                         request.author().tokenSha256().toByteArray(),
                         new TreeMap<>(request.parameters()),
-                        request.ifMatch())));
+                        ifMatch)));
         hash.update(body.duplicate());
         return ByteString.copyFrom(hash.digest());
     }

@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.controller.admin.AdminException;
 import com.dinvale.modelpool.controller.admin.AdminRequest;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
+import com.dinvale.modelpool.controller.admin.ArrivalOrder;
 import com.dinvale.modelpool.controller.admin.Page;
 import com.dinvale.modelpool.controller.admin.StateWriter;
 import com.dinvale.modelpool.controller.service.LeaderContext;
@@ -14,7 +15,6 @@ import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
 import com.dinvale.modelpool.core.placement.ModelView;
 import com.dinvale.modelpool.core.placement.Planner;
 import com.dinvale.modelpool.core.placement.ZoneRisk;
-import com.dinvale.modelpool.core.policy.Author;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.Comparator;
@@ -43,6 +43,7 @@ final class PlacementRoutes {
     private final Planner planner;
     private final LeaderCore core;
     private final Executor loop;
+    private final ArrivalOrder cordonArrivals;
 
     record StatusView(
             long revision,
@@ -68,6 +69,7 @@ final class PlacementRoutes {
         this.context = context;
         this.core = core;
         planner = core.getPlanner();
+        cordonArrivals = new ArrivalOrder(writer.getState(), System.nanoTime());
     }
 
     void registerRoutes(AdminRoutes routes) {
@@ -106,7 +108,9 @@ final class PlacementRoutes {
                 planner.isSettled() && failingModels.isEmpty(),
                 failingModels.stream().filter(request.author()::mayAccess).toList(),
                 context.findGatewayWaitCause().orElse(null),
-                planner.createInspector().listZoneRisks(),
+                planner.createInspector().listZoneRisks().stream()
+                        .filter(risk -> request.author().mayAccess(risk.model()))
+                        .toList(),
                 planner.createInspector().describePrefetches(),
                 workers.stream()
                         .map(worker ->
@@ -119,11 +123,18 @@ final class PlacementRoutes {
         PolicySnapshot policy = context.getPolicy();
         boolean notable = request.findParameter("notable") != null;
         int limit = Math.clamp(request.getLong("notable", Page.MAX_LIMIT), 0, Page.MAX_LIMIT);
+        CompletableFuture<Integer> modelCount = request.author().isScoped()
+                ? CompletableFuture.supplyAsync(
+                        () -> policy.listModelNamePage(request.author()::mayAccess, Integer.MAX_VALUE)
+                                .size(),
+                        Thread::startVirtualThread)
+                : CompletableFuture.completedFuture(policy.getModelCount());
         return CompletableFuture.supplyAsync(
                         () -> Page.selectPage(request, Math.max(1, limit), policy::listModelNamePage, name -> name),
                         Thread::startVirtualThread)
-                .thenApplyAsync(
-                        page -> {
+                .thenCombineAsync(
+                        modelCount,
+                        (page, count) -> {
                             ClusterInspector inspector = planner.createInspector();
                             Stream<ModelView> models = notable
                                     ? inspector
@@ -137,8 +148,7 @@ final class PlacementRoutes {
                                             .sorted(MOST_NOTABLE_FIRST)
                                             .limit(limit)
                                     : inspector.listModels(page.entries().stream()).stream();
-                            return new ModelsView(
-                                    policy.getModelCount(), models.iterator(), notable ? null : page.next());
+                            return new ModelsView(count, models.iterator(), notable ? null : page.next());
                         },
                         loop);
     }
@@ -188,17 +198,17 @@ final class PlacementRoutes {
     private CompletableFuture<?> drainWorker(AdminRequest request) {
         String id = getWorker(request.getParameter("id")).id();
         requireDiscovered();
-        return addCordons(request.author(), id, List.of(id));
+        return addCordons(request, id, List.of(id));
     }
 
     private CompletableFuture<?> drainZone(AdminRequest request) {
         String zone = request.getParameter("zone");
-        return addCordons(request.author(), "zone " + zone, listWorkerIds(zone));
+        return addCordons(request, "zone " + zone, listWorkerIds(zone));
     }
 
     private CompletableFuture<?> uncordonZone(AdminRequest request) {
         String zone = request.getParameter("zone");
-        return removeCordons(request.author(), "uncordon zone " + zone, listWorkerIds(zone));
+        return removeCordons(request, "uncordon zone " + zone, listWorkerIds(zone));
     }
 
     private List<String> listWorkerIds(String zone) {
@@ -214,9 +224,10 @@ final class PlacementRoutes {
     }
 
     /** The check runs inside the serialized change, so that concurrent drains cannot count on the same free capacity. */
-    private CompletableFuture<?> addCordons(Author author, String subject, List<String> ids) {
-        return writer.changePolicy(author, "drain " + subject, policy -> {
+    private CompletableFuture<?> addCordons(AdminRequest request, String subject, List<String> ids) {
+        return writer.changePolicy(request.author(), "drain " + subject, policy -> {
                     Set<String> cordoned = new LinkedHashSet<>(policy.getCordonedWorkersList());
+                    cordonArrivals.acceptRequest(ids, request.arrivalNanos(), !cordoned.containsAll(ids));
                     if (!cordoned.addAll(ids)) {
                         return policy;
                     }
@@ -240,7 +251,7 @@ final class PlacementRoutes {
     private CompletableFuture<?> uncordonWorker(AdminRequest request) {
         String id = request.getParameter("id");
         requireKnown(id);
-        return removeCordons(request.author(), "uncordon " + id, List.of(id));
+        return removeCordons(request, "uncordon " + id, List.of(id));
     }
 
     private CompletableFuture<?> removeWorker(AdminRequest request) {
@@ -251,7 +262,7 @@ final class PlacementRoutes {
             throw new AdminException(409, "worker " + id + " is live; drain and stop it first");
         }
         core.removeWorker(id);
-        return removeCordons(request.author(), "remove worker " + id, List.of(id));
+        return removeCordons(request, "remove worker " + id, List.of(id));
     }
 
     /** A cordon outlives the leader that knew its worker. */
@@ -261,10 +272,12 @@ final class PlacementRoutes {
         }
     }
 
-    private CompletableFuture<?> removeCordons(Author author, String summary, List<String> ids) {
-        return writer.changePolicy(author, summary, policy -> {
+    private CompletableFuture<?> removeCordons(AdminRequest request, String summary, List<String> ids) {
+        return writer.changePolicy(request.author(), summary, policy -> {
                     Set<String> cordoned = new LinkedHashSet<>(policy.getCordonedWorkersList());
-                    return cordoned.removeAll(Set.copyOf(ids)) ? replaceCordons(policy, cordoned) : policy;
+                    boolean changes = cordoned.removeAll(Set.copyOf(ids));
+                    cordonArrivals.acceptRequest(ids, request.arrivalNanos(), changes);
+                    return changes ? replaceCordons(policy, cordoned) : policy;
                 })
                 .thenApply(revision -> new CordonReply(revision, ids));
     }

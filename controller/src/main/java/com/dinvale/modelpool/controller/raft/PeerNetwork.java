@@ -46,7 +46,7 @@ public final class PeerNetwork implements AutoCloseable {
 
     /** The request was not sent, so it has had no effect. */
     public static final class NotSentException extends OperationFailedException {
-        NotSentException(String message) {
+        public NotSentException(String message) {
             super(message);
         }
     }

@@ -150,8 +150,8 @@ class ApprovalRaceTest implements StateWriter {
     }
 
     private CompletableFuture<?> approveDigests(String... digests) {
-        AdminRequest request =
-                new AdminRequest(Author.ROOT, Map.of("reapprove", "true"), "", ByteBuffer.wrap(formatPool(digests)));
+        AdminRequest request = new AdminRequest(
+                Author.ROOT, Map.of("reapprove", "true"), "", ByteBuffer.wrap(formatPool(digests)), clockNanos.get());
         RouteTable.Match match = Objects.requireNonNull(routes.findRoute("PUT", new QueryStringDecoder("/v1/pool")));
         return loop.callAndWait(() -> match.handler().handleRequest(request));
     }

@@ -481,7 +481,8 @@ class ModelRoutesTest implements StateWriter {
     private CompletableFuture<?> startRequest(String method, String uri, String ifMatch, String body) {
         LeaderEndpoint.checkScope(author, method, new QueryStringDecoder(uri).path());
         RouteTable.Match match = routes.findRoute(method, new QueryStringDecoder(uri));
-        return match.handler().handleRequest(new AdminRequest(author, match.parameters(), ifMatch, UTF_8.encode(body)));
+        return match.handler()
+                .handleRequest(new AdminRequest(author, match.parameters(), ifMatch, UTF_8.encode(body), clockNanos));
     }
 
     @Override

@@ -113,7 +113,9 @@ class UnconfirmedChangesTest implements StateWriter {
 
     private CompletableFuture<?> sendRequest(String method, String path) {
         RouteTable.Match match = routes.findRoute(method, new QueryStringDecoder(path));
-        return match.handler().handleRequest(new AdminRequest(Author.ROOT, match.parameters(), "", UTF_8.encode(body)));
+        return match.handler()
+                .handleRequest(
+                        new AdminRequest(Author.ROOT, match.parameters(), "", UTF_8.encode(body), System.nanoTime()));
     }
 
     @Override

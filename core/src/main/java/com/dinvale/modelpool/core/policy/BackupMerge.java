@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.core.policy;
 
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.ModelVersions;
 import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.Revocation;
@@ -44,10 +46,11 @@ public final class BackupMerge {
             return state.message().getRevocationsList();
         }
         List<Revocation> inferred = backup.policy().listModels().stream()
-                .flatMap(model -> model.getApprovedList().stream()
+                .flatMap(model -> PolicySnapshot.listArtifacts(model).stream()
                         .map(artifact -> Revocation.newBuilder()
                                 .setModel(model.getName())
                                 .setDigest(artifact.getDigest())
+                                .addAllLabels(ModelVersions.listLabels(model, artifact.getDigest()))
                                 .setRevision(state.message().getRecoveredRevision())
                                 .build()))
                 .toList();
@@ -55,7 +58,7 @@ public final class BackupMerge {
         Stream.of(state.message().getRevocationsList(), backup.message().getRevocationsList(), inferred)
                 .flatMap(List::stream)
                 .filter(revocation ->
-                        state.policy().findApproval(revocation.getModel(), revocation.getDigest()) == null)
+                        !EnvironmentApprovals.isApproved(state.policy(), revocation.getModel(), revocation.getDigest()))
                 .forEach(revocation ->
                         revocations.putIfAbsent(List.of(revocation.getModel(), revocation.getDigest()), revocation));
         return revocations.values().stream()

@@ -2,13 +2,11 @@ package com.dinvale.modelpool.core.policy;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.Environments;
-import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link PoolChange} that concerns environments. Each is approved together with a model's digest. */
@@ -26,14 +24,21 @@ public final class EnvironmentApprovals {
 
     /** Returns the digests of the artifacts and of the environments of {@code model}. */
     static List<String> listAllDigests(ModelPolicy model) {
-        return Stream.concat(ModelSchema.listDigests(model).stream(), Environments.listDigests(model).stream())
-                .distinct()
+        return PolicySnapshot.listArtifacts(model).stream()
+                .map(ApprovedArtifact::getDigest)
                 .toList();
     }
 
     /** Returns whether the model has {@code digest} as an artifact or as an environment. */
     static boolean isApproved(PolicySnapshot policy, String modelName, String digest) {
-        return policy.findApproval(modelName, digest) != null || findEnvironment(policy, modelName, digest) != null;
+        return PolicySnapshot.findArtifact(policy.findModel(modelName), digest) != null;
+    }
+
+    /** Names the key of {@code model} that has {@code digest}, for an error message. */
+    static String describeReference(ModelPolicy model, String digest) {
+        return "models[" + model.getName() + "]."
+                + (Environments.listDigests(model).contains(digest) ? "environment" : "approved_digests") + " has "
+                + digest;
     }
 
     private static @Nullable ApprovedArtifact findEnvironment(PolicySnapshot policy, String modelName, String digest) {

@@ -2,7 +2,6 @@ package com.dinvale.modelpool.core.policy;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.ProcessSharing;
-import com.dinvale.modelpool.api.pool.Environments;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.pool.ModelVersions;
 import com.dinvale.modelpool.api.pool.PoolFile;
@@ -13,11 +12,12 @@ import com.dinvale.modelpool.api.proto.ModelPolicyOrBuilder;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.Revocation;
 import com.dinvale.modelpool.api.proto.TenantPolicy;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,12 +64,19 @@ public record PoolChange(
                         : state.selectRevocations(models));
         if (scope instanceof ChangeScope.Merge && expectedRevision.isPresent()) {
             checkEmptyDeletions(state, expectedRevision.getAsLong());
+            TenantRevisions.checkMerge(state.policy().getSettings(), tenants, expectedRevision.getAsLong());
         }
     }
 
-    /** The names of deleted models without digests are not kept, so any model that the merge would create may be one. */
+    /**
+     * The names of deleted models are not kept if they had no digest, or were deleted before a forced restore from the gateways. So any
+     * model that the merge would create may be one.
+     */
     private void checkEmptyDeletions(ReplicatedState state, long revision) {
-        if (revision >= state.message().getLastEmptyDeletionRevision()) {
+        if (revision
+                >= Math.max(
+                        state.message().getLastEmptyDeletionRevision(),
+                        state.message().getRecoveredRevision())) {
             return;
         }
         for (ModelPolicy model : models) {
@@ -115,29 +122,33 @@ public record PoolChange(
 
     /** A digest counts as revoked for the models that lost it, and for all models once none approves it. */
     private void checkRevocations(PolicySnapshot current, List<Revocation> revocations) {
-        Map<String, List<String>> approvingNamesByDigest = new HashMap<>();
+        if (revocations.isEmpty()) {
+            return;
+        }
+        Map<String, SequencedMap<String, ModelPolicy>> approvingModelsByDigest = new HashMap<>();
         for (ModelPolicy model : models) {
             for (String digest : EnvironmentApprovals.listAllDigests(model)) {
                 if (!EnvironmentApprovals.isApproved(current, model.getName(), digest)) {
-                    approvingNamesByDigest
-                            .computeIfAbsent(digest, _ -> new ArrayList<>())
-                            .add(model.getName());
+                    approvingModelsByDigest
+                            .computeIfAbsent(digest, _ -> new LinkedHashMap<>())
+                            .put(model.getName(), model);
                 }
             }
         }
-        for (Revocation revocation : approvingNamesByDigest.isEmpty() ? List.<Revocation>of() : revocations) {
+        Map<String, Boolean> approvedByDigest = new HashMap<>();
+        for (Revocation revocation : approvingModelsByDigest.isEmpty() ? List.<Revocation>of() : revocations) {
             String digest = revocation.getDigest();
-            for (String name : approvingNamesByDigest.getOrDefault(digest, List.of())) {
-                if (revocation.getModel().equals(name)
-                        || current.listApprovingModels(digest).isEmpty()) {
-                    boolean environment = models.stream()
-                            .anyMatch(model -> model.getName().equals(name)
-                                    && Environments.listDigests(model).contains(digest));
-                    throw new ChangeRefusedException(
-                            "models[" + name + "]." + (environment ? "environment" : "approved_digests") + " has "
-                                    + digest + ", which revision " + revocation.getRevision() + " revoked for "
-                                    + revocation.getModel() + "; approving it again needs reapprove");
-                }
+            SequencedMap<String, ModelPolicy> approving = approvingModelsByDigest.get(digest);
+            if (approving != null
+                    && (approving.containsKey(revocation.getModel())
+                            || !approvedByDigest.computeIfAbsent(digest, _ -> current.findArtifact(digest) != null))) {
+                ModelPolicy model = approving.getOrDefault(
+                        revocation.getModel(), approving.firstEntry().getValue());
+                // The caller's token may not be allowed to see another model's name.
+                throw new ChangeRefusedException(EnvironmentApprovals.describeReference(model, digest)
+                        + ", which revision " + revocation.getRevision() + " revoked for "
+                        + (model.getName().equals(revocation.getModel()) ? model.getName() : "another model")
+                        + "; approving it again needs reapprove");
             }
         }
     }
@@ -169,14 +180,7 @@ public record PoolChange(
     public static Map<String, ApprovedArtifact> indexArtifacts(PolicySnapshot policy) {
         Map<String, ApprovedArtifact> artifacts = new HashMap<>();
         for (ModelPolicy model : policy.listModels()) {
-            for (ApprovedArtifact artifact : model.getApprovedList()) {
-                artifacts.put(
-                        artifact.getDigest(),
-                        artifact.toBuilder().clearEnvironment().build());
-                if (artifact.hasEnvironment()) {
-                    artifacts.put(artifact.getEnvironment().getDigest(), artifact.getEnvironment());
-                }
-            }
+            PolicySnapshot.listArtifacts(model).forEach(artifact -> artifacts.put(artifact.getDigest(), artifact));
         }
         return artifacts;
     }
@@ -224,6 +228,7 @@ public record PoolChange(
                 resolved.putAllFormerDigestsByLabel(ModelVersions.deriveFormerDigests(before, model))
                         .putAllVersionLabels(ModelVersions.findReturningLabels(before, model));
             }
+            LabelRevocations.recordReturnedLabels(before, model, resolved);
             if (before.getMemoryDerived()
                     && model.getMemoryDerived()
                     && before.getActiveDigest().equals(model.getActiveDigest())

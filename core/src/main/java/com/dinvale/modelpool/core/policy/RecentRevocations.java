@@ -3,7 +3,7 @@ package com.dinvale.modelpool.core.policy;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.ModelChanges;
 import com.dinvale.modelpool.api.PolicySnapshot;
-import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.pool.ModelVersions;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.Revocation;
@@ -28,11 +28,11 @@ public final class RecentRevocations {
     static void checkModels(PolicySnapshot current, List<ModelPolicy> models) {
         Map<Long, String> pathsById = new HashMap<>();
         for (ModelPolicy model : models) {
-            for (String digest : ModelSchema.listDigests(model)) {
-                if (current.findApproval(model.getName(), digest) == null) {
+            for (String digest : EnvironmentApprovals.listAllDigests(model)) {
+                if (!EnvironmentApprovals.isApproved(current, model.getName(), digest)) {
                     pathsById.putIfAbsent(
                             computeId(current.findArtifact(digest) == null ? "" : model.getName(), digest),
-                            "models[" + model.getName() + "].approved_digests has " + digest);
+                            EnvironmentApprovals.describeReference(model, digest));
                 }
             }
         }
@@ -51,6 +51,7 @@ public final class RecentRevocations {
                         .map(digest -> Revocation.newBuilder()
                                 .setModel(model.getName())
                                 .setDigest(digest)
+                                .addAllLabels(ModelVersions.listLabels(model, digest))
                                 .setRevision(next.getRevision())
                                 .build()))
                 .toList();

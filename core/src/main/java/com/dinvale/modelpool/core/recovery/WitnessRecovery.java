@@ -296,6 +296,9 @@ public record WitnessRecovery(Phase phase, EpochPromise proposal, long startNano
                                         + (absentIds.isEmpty() ? "" : ", in the absence of " + absentIds))
                                 .build())
                 .toBuilder();
+        if (hasEveryCommit(logGroup, observation.statuses())) {
+            next.addAllUnacknowledgedChanges(state.getUnacknowledgedChangesList());
+        }
         next.getPolicyBuilder()
                 .getLineageBuilder(next.getPolicy().getLineageCount() - 1)
                 .setWitnessed(true);
@@ -309,5 +312,15 @@ public record WitnessRecovery(Phase phase, EpochPromise proposal, long startNano
                                 .toList()))
                 .setState(next)
                 .build();
+    }
+
+    /** The gateways witness no success reply. The entry that precedes one is in the newest log of any majority of the members. */
+    private static boolean hasEveryCommit(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
+        long logCount = statuses.values().stream()
+                .filter(status -> RecoveryRule.holdsGroup(status, group)
+                        && status.getPhase() != MemberStatus.Phase.DAMAGED
+                        && status.getLastTerm() > 0)
+                .count();
+        return 2 * logCount > group.getMembersCount();
     }
 }

@@ -12,7 +12,9 @@ import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
+import com.dinvale.modelpool.api.proto.UnacknowledgedChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +22,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The conditions of a recovery that {@link RecoveryModel} does not vary. */
 class WitnessRuleTest {
@@ -66,6 +70,29 @@ class WitnessRuleTest {
         }
         state.getPolicyBuilder().getGatewaysBuilder(1).setDeclaredStopped(true);
         assertThat(findObjection(createHello("a"), createHello("b"))).isPresent();
+    }
+
+    /** Gateway a has confirmed revision 6 together with the absent c, and has returned with a block-level snapshot. */
+    @Test
+    @ExpectedFailure(journal = "rollback-after-gateway-restart.md", message = "objection to a bare majority")
+    void oneSnapshotOfAGatewayHidesNoAcknowledgedChange() {
+        assertThat(findObjection(createHello("a"), createHello("b")).isPresent())
+                .as("objection to a bare majority")
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "restart-waits-for-absent-member.md", message = "objection after a clean stop")
+    void gatewaysThatHaveStoppedCleanlyRemainWitnesses() {
+        state.setFencedRevision(5)
+                .getPolicyBuilder()
+                .clearGateways()
+                .addAllPreviousGateways(createGateways("a"))
+                .setPreviousGatewaysRevision(4);
+
+        assertThat(findObjection(createHello("a")))
+                .as("objection after a clean stop")
+                .isEmpty();
     }
 
     @Test
@@ -116,6 +143,30 @@ class WitnessRuleTest {
 
         assertThat(proposal.getEpoch()).isEqualTo(2);
         assertThat(advanceRecovery(proposal).next().proposal()).isSameAs(proposal);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "0, 0"})
+    void epochKeepsTheUnacknowledgedChangesOnlyWithTheLogsOfAMajority(long secondLastTerm, int expectedCount) {
+        state.setFormatVersion(ReplicatedState.FORMAT_VERSION)
+                .addUnacknowledgedChanges(UnacknowledgedChange.newBuilder().setRevision(5));
+        EpochPromise proposal =
+                advanceRecovery(WitnessRecovery.INITIAL.proposal()).next().proposal();
+        MemberStatus.Builder status = MemberStatus.newBuilder()
+                .setGroup(createGroup("c0", "c1", "c2"))
+                .setPromise(proposal);
+        Map<String, MemberStatus> statuses = Map.of(
+                "c0", status.setId("c0").setLastTerm(1).build(),
+                "c1", status.setId("c1").setLastTerm(secondLastTerm).build());
+        List<NodeHello> hellos = Stream.of("a", "b")
+                .map(id -> createHello(id).setPromise(proposal).build())
+                .toList();
+
+        WitnessRecovery.Step step = new WitnessRecovery(WitnessRecovery.Phase.ASKING_MEMBERS, proposal, 0)
+                .advanceRecovery(
+                        new WitnessRecovery.Observation("c0", statuses, state::build, hellos, () -> "group", 0, 0));
+
+        assertThat(step.origin().getState().getUnacknowledgedChangesList()).hasSize(expectedCount);
     }
 
     private static RaftGroupSpec.Builder createGroup(String... ids) {

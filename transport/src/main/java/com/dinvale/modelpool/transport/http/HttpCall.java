@@ -12,10 +12,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param body a heap buffer that the handler may keep
  * @param peerRole the role in the caller's certificate; null without one
+ * @param arrivalNanos when the request's head reached this machine, by {@link System#nanoTime}
  */
 public record HttpCall(
         HttpMethod method,
         QueryStringDecoder uri,
         HttpHeaders headers,
         ByteBuffer body,
-        @Nullable NodeRole peerRole) {}
+        @Nullable NodeRole peerRole,
+        long arrivalNanos) {
+    /** Creates a call that has just arrived. */
+    public HttpCall(
+            HttpMethod method,
+            QueryStringDecoder uri,
+            HttpHeaders headers,
+            ByteBuffer body,
+            @Nullable NodeRole peerRole) {
+        this(method, uri, headers, body, peerRole, System.nanoTime());
+    }
+}

@@ -7,6 +7,8 @@ import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -116,9 +118,20 @@ public final class HttpServer implements HttpService {
         HttpReply.writeResponse(exchange, HttpReply.createError(status, failure.message()));
     }
 
+    /** Returns when the kernel last received data on this connection, which is long ago after a pause of this process. */
+    private long readArrivalNanos() {
+        try {
+            long ageMillis = ((EpollSocketChannel) channel).tcpInfo().lastDataRecv();
+            return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+        } catch (ChannelException closed) {
+            return System.nanoTime();
+        }
+    }
+
     private final class Request implements RequestListener {
         private final ServerExchange exchange;
         private final HttpRequest head;
+        private final long arrivalNanos = readArrivalNanos();
 
         /** Null once the request is handled or refused. The rest of a refused body is discarded. */
         private @Nullable ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -167,7 +180,8 @@ public final class HttpServer implements HttpService {
                         new QueryStringDecoder(head.uri()),
                         head.headers(),
                         ByteBuffer.wrap(body.toByteArray()),
-                        TlsCredentials.findPeerRole(channel));
+                        TlsCredentials.findPeerRole(channel),
+                        arrivalNanos);
                 body = null;
                 handlingCall = true;
                 handler.handleOrFail(call, Runnable::run).thenAcceptAsync(this::writeResponse, HttpServer.this);

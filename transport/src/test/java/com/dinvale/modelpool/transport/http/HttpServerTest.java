@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -77,6 +78,34 @@ class HttpServerTest {
             for (Socket socket : idleSockets) {
                 socket.close();
             }
+        }
+    }
+
+    @Test
+    void requestKeepsItsArrivalTimeWhileTheServerDoesNotRead() throws Exception {
+        CompletableFuture<Long> arrival = new CompletableFuture<>();
+        int callPort = HttpServer.listen(
+                        new Transport(loop, Security.LOOPBACK), new Address("127.0.0.1", 0), 10, call -> {
+                            arrival.complete(call.arrivalNanos());
+                            return new CompletableFuture<>();
+                        })
+                .getPort();
+        CompletableFuture<Boolean> paused = new CompletableFuture<>();
+        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+        loop.execute(() -> {
+            paused.complete(true);
+            resumed.join();
+        });
+        paused.join();
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), callPort)) {
+            socket.getOutputStream().write("PUT /x HTTP/1.1\r\nContent-Length: 1\r\n\r\n0".getBytes(UTF_8));
+            Thread.sleep(500);
+            long resumeNanos = System.nanoTime();
+            resumed.complete(true);
+
+            assertThat(arrival.get() - resumeNanos).isNegative();
+        } finally {
+            resumed.complete(true);
         }
     }
 
