@@ -20,6 +20,9 @@ Text columns decide the pairing. With numbers, LightGBM's default pairing is use
 request is refused, and the message says to send the category columns as text. That can hit an ordinary model, such as one with the
 categories 1 and 2 beside a flag, for the row (1, 1). A refusal was preferred to a guess.
 
+The first version fell back to the default pairing whenever no pairing explained a request. Seven seeds passed, but 140 showed wrong answers for
+ordered categories that the request's datatype had rounded. It now refuses if any other column has a category outside its range.
+
 One guess remains. If a model was not trained with the default pairing, the request may happen to fit the default one better, because it has
 values that the training data lacked, or because the training data lacked the first or last value of an ordered column. Text avoids that too.
 

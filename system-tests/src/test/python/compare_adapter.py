@@ -135,14 +135,20 @@ def split_columns(frame, random, as_text=False):
     return inputs
 
 
-def check_table(label, model, frame, compute_outputs, random):
-    """Sends the rows of `frame` in each documented form."""
+def check_table(label, model, frame, compute_outputs, random, is_default=True):
+    """Sends the rows of `frame` in each documented form. `is_default` is false if LightGBM has other categorical features."""
     causes = [AMBIGUOUS_COLUMNS] if "lightgbm" in label else []
     for start, end in ((0, 40), (40, 41), (41, 42), (42, 43)):
         rows = frame[start:end]
         expected = compute_outputs(rows)
         check_request(f"{label}, text", model, split_columns(rows, random, as_text=True), expected)
-        check_request(f"{label}, columns", model, split_columns(rows, random), expected, causes if end > 40 else [])
+        check_request(
+            f"{label}, columns",
+            model,
+            split_columns(rows, random),
+            expected,
+            [] if start == 0 and is_default else causes,
+        )
         for dtype in [] if {"text", "digits"} & set(frame) else [np.float32, np.float64]:
             matrix = np.column_stack([np.asarray(rows[name], dtype) for name in rows])
             rounded = rows.assign(**{"total amount": rows["total amount"].astype(dtype).astype(np.float64)})
@@ -208,6 +214,7 @@ def check_boosters(seed):
                 frame,
                 lambda rows, each=booster: {"predict": each.predict(rows)},
                 random,
+                is_default=features == "auto",
             )
         scaler = make_column_transformer((FunctionTransformer(np.negative), ["total amount"]), remainder="passthrough")
         wrappers = {
@@ -226,6 +233,22 @@ def check_boosters(seed):
                 else labels
             )
             check_estimator(f"{label}, {name}", wrappers[name].fit(frame.copy(), targets), frame, random)
+
+
+def check_ordered_categories():
+    """The number of categorical features equals that of the category columns, but they are different columns."""
+    random = np.random.default_rng(0)
+    for sizes in ([10, 20, 30], [40_000_001, 40_000_002, 40_000_003]):
+        codes, zones = random.integers(0, 3, (2, ROW_COUNT))
+        frame = pandas.DataFrame({"size": pandas.Categorical.from_codes(codes, sizes, ordered=True), "zone": zones})
+        booster = lightgbm.train(
+            {"verbose": -1}, lightgbm.Dataset(frame, codes + zones, categorical_feature=["zone"]), 5
+        )
+        model = load_pickle(booster)
+        for rows, dtype in itertools.product([frame[:9], frame[:9].assign(zone=7)], [np.float32, np.float64]):
+            expected, causes = {"predict": booster.predict(rows)}, [AMBIGUOUS_COLUMNS, ROUNDED_CATEGORIES]
+            check_request("ordered, matrix", model, {"x": rows.to_numpy(dtype)}, expected, causes)
+            check_request("ordered, text", model, split_columns(rows, random, as_text=True), expected)
 
 
 class RatioStep(TransformerMixin, BaseEstimator):
@@ -399,6 +422,7 @@ def check_torchscript(seed):
         failures.append("an interpreter keeps the state of PyTorch's generator")
 
 
+check_ordered_categories()
 for each_seed in range(seed_count):
     check_boosters(each_seed)
 for each_seed in range(1 + seed_count // 20):

@@ -44,9 +44,10 @@ class Feature(NamedTuple):
     def has_all_codes(self, code_count: int) -> bool:
         return self.is_categorical or (self.minimum, self.maximum) == (0, code_count - 1)
 
-    def covers_values(self, column: Array) -> bool:
+    def find_outliers(self, column: Array) -> Array:
+        """Returns a mask of the values outside the range."""
         numbers = column.astype(np.float64)
-        return not ((numbers < self.minimum) | (numbers > self.maximum)).any()
+        return (numbers < self.minimum) | (numbers > self.maximum)
 
 
 def parse_feature(text: str, is_listed: bool) -> Feature:
@@ -122,7 +123,9 @@ class ListLocator:
         familiar = find_options(possible, evidence.has_known_values, evidence.is_in_range)
         usual = self.select_usual(familiar, evidence.is_in_range)
         if self.is_assignment(possible, self.default_indexes):
-            if not familiar or (self.is_assignment(familiar, self.default_indexes) and self.has_one_encoding(usual)):
+            if self.is_assignment(familiar, self.default_indexes) and self.has_one_encoding(usual):
+                return self.default_indexes
+            if not familiar and not evidence.suggests_other_column(possible, self.default_indexes):
                 return self.default_indexes
         elif familiar:
             for options in (familiar, usual):
@@ -178,14 +181,30 @@ class Evidence:
 
     def has_known_values(self, position: int, index: int) -> bool:
         column = self.columns[index]
+        if column is None:
+            return True
         try:
-            return column is None or UNKNOWN_CODE not in self.lists[position].encode_column(str(index), column)
+            return UNKNOWN_CODE not in self.lists[position].encode_column(str(index), column)
         except ValueError:
-            return False
+            # They may be rounded categories, which is reported if the column gets this list.
+            return True
+
+    def suggests_other_column(self, options: Options, indexes: list[int]) -> bool:
+        """Returns whether a column outside `indexes` has a category that would exceed its range as a plain number."""
+        pairs = [(position, index) for position, each in enumerate(options) for index in each if index not in indexes]
+        for position, index in pairs:
+            column = self.columns[index]
+            if column is not None and not self.is_in_range(index):
+                numbers = np.unique(column.astype(np.float64))
+                outliers = numbers[self.features[index].find_outliers(numbers)]
+                values = [value for value in self.lists[position].values if not isinstance(value, str)]
+                if np.isin(outliers.astype(np.float32), np.array(values, np.float32)).any():
+                    return True
+        return False
 
     def compute_is_in_range(self, index: int) -> bool:
         column = self.columns[index]
-        return column is None or (self.is_numeric(index) and self.features[index].covers_values(column))
+        return column is None or (self.is_numeric(index) and not self.features[index].find_outliers(column).any())
 
 
 def read_lightgbm_categories(booster: Any) -> Categories:
