@@ -24,8 +24,7 @@ public final class ProcessSharing {
     /** Returns the memory of a replica whose artifact has {@code sizeBytes}, if the pool file gives none. */
     public static long deriveMemoryBytes(ModelPolicyOrBuilder model, long sizeBytes) {
         long sessionBytes = estimateSessionBytes(sizeBytes);
-        if (countsOnlySession(model, model.getRuntime(), sessionBytes)
-                && mayShare(model, model.getRuntime(), sessionBytes)) {
+        if (countsOnlySession(model, sessionBytes) && mayShare(model, sessionBytes)) {
             return sessionBytes;
         }
         return model.getRuntime().equals("synthetic") ? sizeBytes : 2 * sizeBytes + WORKING_BYTES;
@@ -36,24 +35,23 @@ public final class ProcessSharing {
      * memory of a shared ONNX model counts only its session, because few of the models run at any time.
      */
     public static long getMemoryLimitBytes(ModelPolicyOrBuilder model) {
-        return model.getMemoryBytes()
-                + (countsOnlySession(model, model.getRuntime(), model.getMemoryBytes()) ? WORKING_BYTES : 0);
+        return model.getMemoryBytes() + (countsOnlySession(model, model.getMemoryBytes()) ? WORKING_BYTES : 0);
     }
 
-    private static boolean countsOnlySession(ModelPolicyOrBuilder model, String runtime, long memoryBytes) {
-        return model.getMemoryDerived() && runtime.equals("onnx") && memoryBytes < WORKING_BYTES;
+    private static boolean countsOnlySession(ModelPolicyOrBuilder model, long memoryBytes) {
+        return model.getMemoryDerived() && model.getRuntime().equals("onnx") && memoryBytes < WORKING_BYTES;
     }
 
     /** Returns whether a replica with the policy's own runtime and memory may share a process. */
     public static boolean mayShare(ModelPolicyOrBuilder model) {
-        return mayShare(model, model.getRuntime(), model.getMemoryBytes());
+        return mayShare(model, model.getMemoryBytes());
     }
 
-    /** {@code runtime} and {@code memoryBytes} are those of the replica's version. */
-    public static boolean mayShare(ModelPolicyOrBuilder model, String runtime, long memoryBytes) {
+    private static boolean mayShare(ModelPolicyOrBuilder model, long memoryBytes) {
+        String runtime = model.getRuntime();
         return (model.getIsolation() == Isolation.ISOLATION_SHARED
                         || (model.getIsolation() == Isolation.ISOLATION_DEFAULT
-                                && countsOnlySession(model, runtime, memoryBytes)))
+                                && countsOnlySession(model, memoryBytes)))
                 && (runtime.equals("onnx") || runtime.equals("synthetic"))
                 && model.getPriority() != Priority.CRITICAL
                 && model.getReserveSlots() == 0

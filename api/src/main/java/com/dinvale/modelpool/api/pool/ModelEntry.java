@@ -4,11 +4,17 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** One model's entry of the pool file, with that model's own revision, as {@code /v1/pool/models/NAME} has it. */
 public final class ModelEntry {
+    /** Only in the body of a change. It is no part of the pool file, and a change without it keeps the model's. */
+    private static final String IMPORT_RECORD_KEY = "import_record";
+
+    private static final int MAX_IMPORT_RECORD_LENGTH = 32 << 10;
+
     private ModelEntry() {}
 
     /**
@@ -40,7 +46,14 @@ public final class ModelEntry {
         if (entry.keySet().stream().noneMatch(key -> key.toString().equalsIgnoreCase("name"))) {
             entry.put("name", name);
         }
-        ModelPolicy model = ModelSchema.parseModel(0, entry);
+        Object importRecord = Objects.requireNonNullElse(entry.remove(IMPORT_RECORD_KEY), "");
+        if (!(importRecord instanceof String text) || text.length() > MAX_IMPORT_RECORD_LENGTH) {
+            throw new InvalidInputException(
+                    IMPORT_RECORD_KEY + " is not a string of at most " + MAX_IMPORT_RECORD_LENGTH + " characters");
+        }
+        ModelPolicy model = ModelSchema.parseModel(0, entry).toBuilder()
+                .setImportRecord(text)
+                .build();
         if (!model.getName().equals(name)) {
             throw new InvalidInputException(
                     "name is '" + model.getName() + "' in the body, but '" + name + "' in the path");
@@ -48,9 +61,13 @@ public final class ModelEntry {
         return model;
     }
 
-    /** Returns the entry without its revision. */
+    /** Returns the body of a change: the entry without its revision. */
     public static String formatJson(ModelPolicy model) {
-        return JsonMapper.shared().writeValueAsString(ModelSchema.formatModel(model));
+        Map<String, Object> entry = ModelSchema.formatModel(model);
+        if (!model.getImportRecord().isEmpty()) {
+            entry.put(IMPORT_RECORD_KEY, model.getImportRecord());
+        }
+        return JsonMapper.shared().writeValueAsString(entry);
     }
 
     /** Returns the entry as maps, lists and scalars. */

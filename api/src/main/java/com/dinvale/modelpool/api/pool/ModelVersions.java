@@ -2,9 +2,12 @@ package com.dinvale.modelpool.api.pool;
 
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.proto.DigestList;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelPolicyOrBuilder;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.VersionProgress;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +22,10 @@ public final class ModelVersions {
 
     private static final int MAX_LABEL_COUNT = 1024;
     private static final int MAX_LISTED_LABELS = 10;
+    /** As many as the proven versions to which a model can return. */
+    private static final int MAX_FORMER_DIGESTS = 8;
+
+    private static final Pattern NUMBER = Pattern.compile("\\d{1,18}");
     private static final Pattern DIGEST_PREFIX = Pattern.compile("(sha256:)?[0-9a-f]{6,64}");
 
     private ModelVersions() {}
@@ -51,7 +58,7 @@ public final class ModelVersions {
 
     /**
      * Returns the approved digest that {@code version} names, and otherwise {@code version} in lower case. The result is empty if
-     * {@code version} is empty, or is a label whose requests follow a rollout like those that name no version.
+     * {@code version} is empty, or is a label whose requests follow a rollout. A held canary gets none of the latter.
      */
     public static String resolveVersion(ModelPolicy model, String version) {
         if (version.isEmpty()) {
@@ -66,19 +73,27 @@ public final class ModelVersions {
 
     private static String resolveLabel(ModelPolicy model, String label) {
         String digest = model.getVersionLabelsOrThrow(label);
-        String formerDigest = model.getFormerDigestsByLabelOrDefault(label, "");
-        if (!formerDigest.equals(getSettledDigest(model)) || digest.equals(model.getCanaryDigest())) {
+        if (!model.containsFormerDigestsByLabel(label) || digest.equals(model.getCanaryDigest())) {
             return digest;
         }
+        List<String> formerDigests = listFormerDigests(model, label);
+        String settledDigest = getSettledDigest(model);
         String activeDigest = model.getActiveDigest();
-        boolean thirdDigestServes =
-                model.getCanaryPercent() > 0 || !(activeDigest.equals(digest) || activeDigest.equals(formerDigest));
-        if (!thirdDigestServes) {
-            return "";
+        if (!formerDigests.contains(settledDigest)) {
+            return digest.equals(settledDigest) && formerDigests.contains(activeDigest) ? "" : digest;
         }
-        // From this stage on, the former digest loses its replicas.
-        boolean rolling = model.getRollout().getActive().getStage() == VersionProgress.Stage.ROLLING;
-        return rolling && activeDigest.equals(digest) ? digest : formerDigest;
+        return activeDigest.equals(digest) || formerDigests.contains(activeDigest) ? "" : settledDigest;
+    }
+
+    /** Returns the digests from which rollouts have moved {@code label}, the latest last. */
+    private static List<String> listFormerDigests(ModelPolicy model, String label) {
+        List<String> digests =
+                new ArrayList<>(model.getEarlierDigestsByLabelOrDefault(label, DigestList.getDefaultInstance())
+                        .getDigestsList());
+        if (model.containsFormerDigestsByLabel(label)) {
+            digests.add(model.getFormerDigestsByLabelOrThrow(label));
+        }
+        return digests;
     }
 
     /** Returns the digest that serves if the rollout goes no further. */
@@ -89,39 +104,78 @@ public final class ModelVersions {
                 : model.getActiveDigest();
     }
 
+    /** Gives {@code next}, which replaces {@code before}, the former digests of its labels and its retired number. */
+    public static void deriveLabelHistory(ModelPolicy before, ModelPolicy.Builder next) {
+        // Only a model from a backup has entries of its own.
+        if (next.getFormerDigestsByLabelCount() == 0) {
+            ModelPolicy after = next.build();
+            next.clearEarlierDigestsByLabel().putAllVersionLabels(findReturningLabels(before, after));
+            Map.copyOf(next.getVersionLabelsMap()).forEach((label, digest) -> {
+                List<String> formerDigests = deriveFormerDigests(before, after, label, digest);
+                if (!formerDigests.isEmpty()) {
+                    next.putFormerDigestsByLabel(label, formerDigests.removeLast());
+                }
+                if (!formerDigests.isEmpty()) {
+                    next.putEarlierDigestsByLabel(
+                            label,
+                            DigestList.newBuilder().addAllDigests(formerDigests).build());
+                }
+            });
+        }
+        long highestNumber = Math.max(getHighestNumber(before), next.getRetiredVersionNumber());
+        if (highestNumber > getHighestNumber(next.clearRetiredVersionNumber())) {
+            next.setRetiredVersionNumber(highestNumber);
+        }
+    }
+
+    /** Returns the highest number that is or has been a label of {@code model}; 0 if there is none. */
+    public static long getHighestNumber(ModelPolicyOrBuilder model) {
+        return Math.max(
+                model.getRetiredVersionNumber(),
+                getHighestNumber(model.getVersionLabelsMap().keySet()));
+    }
+
+    /** Returns the highest of the {@code labels} that are numbers; 0 if there is none. */
+    public static long getHighestNumber(Collection<String> labels) {
+        return labels.stream()
+                .filter(label -> NUMBER.matcher(label).matches())
+                .mapToLong(Long::parseLong)
+                .max()
+                .orElse(0);
+    }
+
     /** Returns the labels that {@code after} has lost with their revoked digest, and whose former digest serves in its place. */
     public static Map<String, String> findReturningLabels(ModelPolicy before, ModelPolicy after) {
         Map<String, String> labels = new TreeMap<>();
         List<String> approved = ModelSchema.listDigests(after);
-        before.getFormerDigestsByLabelMap().forEach((label, formerDigest) -> {
+        for (String label : before.getFormerDigestsByLabelMap().keySet()) {
             if (!after.containsVersionLabels(label)
                     && !approved.contains(before.getVersionLabelsOrDefault(label, ""))
-                    && formerDigest.equals(after.getActiveDigest())) {
-                labels.put(label, formerDigest);
+                    && listFormerDigests(before, label).contains(after.getActiveDigest())) {
+                labels.put(label, after.getActiveDigest());
             }
-        });
+        }
         return labels;
     }
 
-    /** Returns {@code former_digests_by_label} for the change from {@code before} to {@code after}. */
-    public static Map<String, String> deriveFormerDigests(ModelPolicy before, ModelPolicy after) {
-        Map<String, String> formerDigests = new TreeMap<>();
+    /** Returns the former digests of {@code label}, which names {@code digest} after the change from {@code before} to {@code after}. */
+    private static List<String> deriveFormerDigests(
+            ModelPolicy before, ModelPolicy after, String label, String digest) {
+        List<String> formerDigests = listFormerDigests(before, label);
+        String previousDigest = before.getVersionLabelsOrDefault(label, "");
         String settledDigest = getSettledDigest(before);
-        boolean activated = !after.getActiveDigest().equals(before.getActiveDigest());
-        after.getVersionLabelsMap().forEach((label, digest) -> {
-            String previousDigest = before.getVersionLabelsOrDefault(label, "");
-            String formerDigest = before.getFormerDigestsByLabelOrDefault(label, "");
-            if (digest.equals(previousDigest)) {
-                formerDigests.put(label, formerDigest);
-            } else if (activated
-                    && digest.equals(after.getActiveDigest())
-                    && !digest.equals(settledDigest)
-                    && (previousDigest.equals(settledDigest) || formerDigest.equals(settledDigest))) {
-                formerDigests.put(label, settledDigest);
-            }
-        });
-        formerDigests.values().retainAll(ModelSchema.listDigests(after));
-        return formerDigests;
+        boolean activated = digest.equals(after.getActiveDigest())
+                && !after.getActiveDigest().equals(before.getActiveDigest());
+        if (activated && (previousDigest.equals(settledDigest) || formerDigests.contains(settledDigest))) {
+            formerDigests.remove(settledDigest);
+            formerDigests.add(settledDigest);
+        } else if (!digest.equals(previousDigest) && after.containsVersionLabels(label)) {
+            formerDigests.clear();
+        }
+        formerDigests.remove(digest);
+        formerDigests.retainAll(ModelSchema.listDigests(after));
+        return new ArrayList<>(
+                formerDigests.subList(Math.max(0, formerDigests.size() - MAX_FORMER_DIGESTS), formerDigests.size()));
     }
 
     public static boolean isDigestPrefix(String text) {

@@ -4,6 +4,8 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.format.Inspection;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.VersionDefinition;
+import com.dinvale.modelpool.core.rollout.VersionDefinitions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,11 +65,23 @@ record RuntimeDetection(List<ModelPolicy> models, List<String> warnings) {
     private static String selectRuntime(
             ModelPolicy model, @Nullable ModelPolicy before, @Nullable Inspection inspection) {
         String detected = inspection == null ? null : inspection.findRuntime();
-        if (detected != null) {
-            return detected;
+        if (inspection != null && detected != null) {
+            // An archive may hold models for several runtimes.
+            return before != null && inspection.findProblem(before.getRuntime()) == null
+                    ? before.getRuntime()
+                    : detected;
         }
-        if (before == null || !ModelSchema.listDigests(before).contains(model.getActiveDigest())) {
+        if (before == null || before.getApprovedCount() == 0) {
             return model.getRuntime();
+        }
+        if (!ModelSchema.listDigests(before).contains(model.getActiveDigest())) {
+            // A file that does not reveal its runtime keeps the model's, unless the entry has an environment.
+            return model.getRuntime().equals("python") ? "python" : before.getRuntime();
+        }
+        VersionDefinition proven = VersionDefinitions.findLastProven(
+                before, version -> version.getVersion().getDigest().equals(model.getActiveDigest()));
+        if (proven != null && !before.getActiveDigest().equals(model.getActiveDigest())) {
+            return proven.getVersion().getRuntime();
         }
         boolean returns = !before.getActiveDigest().equals(model.getActiveDigest())
                 && before.getPreviousVersion().getDigest().equals(model.getActiveDigest());

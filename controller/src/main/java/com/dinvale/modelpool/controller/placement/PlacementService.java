@@ -80,8 +80,11 @@ public final class PlacementService implements LeaderService {
         summaryTimer = context.getScheduler().scheduleRepeating(SUMMARY_PERIOD_NANOS, this::publishSummary);
     }
 
-    /** Refuses a change to {@code models} that raises a reserve beyond the live workers' totals, or beyond what can be placed. */
-    public void checkReserves(ReplicatedState state, List<ModelPolicy> models) {
+    /** Refuses a change to {@code requested} that raises a reserve beyond the live workers' totals, or beyond what can be placed. */
+    public void checkReserves(ReplicatedState state, List<ModelPolicy> requested) {
+        List<ModelPolicy> models = requested.stream()
+                .map(model -> ReserveCheck.discountThreads(model, state.migratedPolicy()))
+                .toList();
         ReserveCheck.checkReserves(state.migratedPolicy(), models, planner.getLiveWorkers());
         String unplaceable = planner.createInspector().findUnplaceableReserve(models);
         if (unplaceable != null) {

@@ -178,6 +178,9 @@ final class ModelDescriber {
             reason = (reason.isEmpty() ? "its first requests have failed" : reason)
                     + "; it serves until enough replicas of "
                     + rollout.getTargetVersion().getDigest() + " are ready";
+        } else if (rollout.hasReference()) {
+            reason += "; the stable version has rejected every request, so a share of them goes to "
+                    + rollout.getTargetVersion().getDigest();
         } else if (blocked && reason.isEmpty()) {
             reason = "no worker has room for a new replica, and dropping an old one first would break the reserve";
         } else if (rollout.getPhase() == Rollout.Phase.LOADING

@@ -165,6 +165,7 @@ public final class Planner {
         }
         workers.applyGatewayReport(gatewayId, report);
         rollouts.recordGatewayMessage(gatewayId);
+        rollouts.recordReportInterval(report.getIntervalNanos());
     }
 
     /** Starts the loads that requests wait for. The owner calls this after each message, so that they need no round. */

@@ -223,10 +223,9 @@ public record PoolChange(
         ModelPolicy before = current.findModel(model.getName());
         if (before != null) {
             resolved.setRevision(before.getRevision());
-            // Only a model from a backup has entries of its own.
-            if (model.getFormerDigestsByLabelCount() == 0) {
-                resolved.putAllFormerDigestsByLabel(ModelVersions.deriveFormerDigests(before, model))
-                        .putAllVersionLabels(ModelVersions.findReturningLabels(before, model));
+            ModelVersions.deriveLabelHistory(before, resolved);
+            if (model.getImportRecord().isEmpty()) {
+                resolved.setImportRecord(before.getImportRecord());
             }
             LabelRevocations.recordReturnedLabels(before, model, resolved);
             if (before.getMemoryDerived()
@@ -246,7 +245,9 @@ public record PoolChange(
             boolean sameVersion = version.equals(getActiveVersion(resolved));
             if (sameVersion || !model.hasRollout()) {
                 // The record follows the change when that is committed. One from a backup takes no progress back.
-                resolved.clearRollout();
+                resolved.clearRollout()
+                        .clearInactiveVersions()
+                        .addAllInactiveVersions(before.getInactiveVersionsList());
                 if (before.hasRollout()) {
                     resolved.setRollout(before.getRollout());
                 }

@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import com.dinvale.modelpool.core.rollout.VersionDefinitions;
 import java.util.List;
 import java.util.function.DoubleFunction;
 import java.util.function.ToDoubleFunction;
@@ -79,6 +80,22 @@ public final class ReserveCheck {
                 ? model.toBuilder()
                         .setMemoryBytes(Math.min(model.getMemoryBytes(), previous.getMemoryBytes()))
                         .build()
+                : model;
+    }
+
+    /** Returns {@code model} without the rise of threads on a return to a proven version, for the same reason. */
+    public static ModelPolicy discountThreads(ModelPolicy model, PolicySnapshot current) {
+        ModelPolicy previous = current.findModel(model.getName());
+        return previous != null
+                        && model.getThreads() > previous.getThreads()
+                        && VersionDefinitions.findLastProven(
+                                        previous,
+                                        proven -> proven.getThreads() == model.getThreads()
+                                                && proven.getVersion()
+                                                        .getDigest()
+                                                        .equals(model.getActiveDigest()))
+                                != null
+                ? model.toBuilder().setThreads(previous.getThreads()).build()
                 : model;
     }
 

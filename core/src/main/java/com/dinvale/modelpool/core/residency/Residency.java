@@ -21,10 +21,12 @@ import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.api.proto.VersionDefinition;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.policy.CacheCapacity;
 import com.dinvale.modelpool.core.policy.Footprint;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import com.dinvale.modelpool.core.rollout.VersionDefinitions;
 import com.dinvale.modelpool.core.slots.SlotReplica;
 import com.dinvale.modelpool.core.slots.SlotScheduler;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -296,13 +299,16 @@ final class Residency<P> {
         }
     }
 
+    /** Returns {@code model} with the definition of the version that {@code desired} names. */
     private static ModelPolicy overrideVersion(ModelPolicy model, DesiredReplica desired) {
-        return desired.getMemoryBytes() <= 0
-                ? model
-                : model.toBuilder()
-                        .setRuntime(desired.getRuntime())
-                        .setMemoryBytes(desired.getMemoryBytes())
-                        .build();
+        boolean complete = desired.getMemoryBytes() > 0;
+        ReplicaVersion version = ReplicaVersion.newBuilder()
+                .setDigest(desired.getDigest())
+                .setRuntime(complete ? desired.getRuntime() : model.getRuntime())
+                .setMemoryBytes(complete ? desired.getMemoryBytes() : model.getMemoryBytes())
+                .build();
+        return VersionDefinitions.applyDefinition(model, VersionDefinitions.getDefinition(model, version))
+                .build();
     }
 
     private @Nullable String findReserveViolation(DesiredReplica desired, ModelPolicy model) {
@@ -469,7 +475,7 @@ final class Residency<P> {
         final long createdNanos = scheduler.getNanos();
         final ReloadableInstance<P> instance;
         final SlotReplica<P> slotReplica;
-        /** With this replica's runtime, memory and isolation. */
+        /** With the definition of this replica's version, and its isolation. */
         ModelPolicy model;
 
         ReplicaClass replicaClass;
@@ -571,10 +577,11 @@ final class Residency<P> {
                 slots.refuseAttempts(slotReplica, Refused.Cause.NOT_APPROVED);
                 onFailed(ReplicaFailure.Kind.REJECTED, "the digest is now approved with another environment");
             } else {
-                updateModel(next.toBuilder()
-                        .setRuntime(runtime)
-                        .setMemoryBytes(memoryBytes)
-                        .build());
+                // A version that the policy no longer mentions keeps its definition until its replica is evicted.
+                VersionDefinition definition = Objects.requireNonNullElseGet(
+                        VersionDefinitions.findDefinition(next, key.version()),
+                        () -> VersionDefinitions.getDefinition(model, key.version()));
+                updateModel(VersionDefinitions.applyDefinition(next, definition).build());
             }
         }
 

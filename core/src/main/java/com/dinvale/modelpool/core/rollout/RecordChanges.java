@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ProvenVersion;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.api.proto.VersionDefinition;
 import com.dinvale.modelpool.api.proto.VersionProgress;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import java.util.LinkedHashSet;
@@ -25,7 +26,7 @@ public final class RecordChanges {
     private RecordChanges() {}
 
     /**
-     * Returns {@code next} with the record that follows from replacing {@code current} with it. The record that {@code next}
+     * Returns {@code next} with the record and the definitions that follow from replacing {@code current} with it. The record that {@code next}
      * comes with, from a backup, counts only for a model that is new, or for the halt of another version than the active one.
      *
      * @param undo the operator has called the change an undo
@@ -44,14 +45,31 @@ public final class RecordChanges {
                     .addAllOutgoing(outgoing)
                     .build();
         }
-        return RolloutRecords.replaceRecord(next, applyPolicy(before, next, undo));
+        DefinitionChanges changes = new DefinitionChanges(current == null ? next : current, next);
+        VersionDefinition canary = changes.resolveCanary();
+        before = changes.resizeCanary(changes.resizeActiveVersion(before), canary);
+        RolloutRecord record = applyPolicy(before, next, canary.getVersion(), undo);
+        ModelPolicy updated = RolloutRecords.replaceRecord(
+                next.toBuilder().clearInactiveVersions().build(), record);
+        return updated.toBuilder()
+                .addAllInactiveVersions(changes.listInactive(record, canary).stream()
+                        .filter(definition -> !VersionDefinitions.followsFromEntry(updated, definition))
+                        .toList())
+                .build();
+    }
+
+    /** As the other overload, for release 0.4.0, whose canary has the runtime and memory of {@code policy}. */
+    static RolloutRecord applyPolicy(RolloutRecord before, ModelPolicy policy, boolean undo) {
+        return applyPolicy(before, policy, RolloutRecords.createVersion(policy, policy.getCanaryDigest()), undo);
     }
 
     /** Returns {@code before} after a change to {@code policy}. A change of neither version nor approvals has no effect. */
-    static RolloutRecord applyPolicy(RolloutRecord before, ModelPolicy policy, boolean undo) {
+    private static RolloutRecord applyPolicy(
+            RolloutRecord before, ModelPolicy policy, ReplicaVersion canary, boolean undo) {
         List<String> digests = ModelSchema.listDigests(policy);
         Predicate<ReplicaVersion> approved = version -> digests.contains(version.getDigest());
         RolloutRecord.Builder next = retainProven(before, approved)
+                .clearReference()
                 .clearOutgoing()
                 .addAllOutgoing(
                         before.getOutgoingList().stream().filter(approved).toList());
@@ -69,7 +87,6 @@ public final class RecordChanges {
             ProvenVersion known = findLastProven(next.build(), next.getActive().getVersion()::equals);
             addProven(next, policy, known != null && known.getUnconfirmed() && next.getProvenCount() > 1);
         }
-        ReplicaVersion canary = RolloutRecords.createVersion(policy, policy.getCanaryDigest());
         if (canary.equals(NO_VERSION)) {
             next.clearCanary();
         } else if (!canary.equals(before.getCanary().getVersion())) {

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.ProvenVersion;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.api.proto.VersionDefinition;
 import com.dinvale.modelpool.api.proto.VersionProgress;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import java.util.Comparator;
@@ -114,6 +115,13 @@ public final class RolloutRecords {
         return stage == Stage.UNCHECKED || stage == Stage.CANARY;
     }
 
+    /** Returns whether the stable version of a halted rollout is being compared with the proven version before it. */
+    public static boolean hasReference(RolloutRecord record) {
+        return record.hasReference()
+                && record.getActive().getStage() == Stage.HALTED
+                && record.getReference().equals(findRollback(record, record.getStable()));
+    }
+
     /** Returns the versions that may answer any request and count toward the reserve, the stable one first. */
     public static List<ReplicaVersion> listServing(RolloutRecord record) {
         ReplicaVersion rolling = record.getActive().getStage() == Stage.ROLLING
@@ -143,6 +151,9 @@ public final class RolloutRecords {
                 && (stage == Stage.CANARY || routing.getServingList().contains(active))) {
             routing.setCandidate(active);
         }
+        if (hasReference(record)) {
+            routing.setCandidate(record.getReference());
+        }
         if (record.getCanary().getStage() == Stage.CANARY) {
             routing.setCanary(record.getCanary().getVersion());
         }
@@ -168,24 +179,10 @@ public final class RolloutRecords {
         return null;
     }
 
-    /** Returns the version that takes over if the active digest is revoked, or null if none is proven. */
-    public static @Nullable ProvenVersion findTakeover(RolloutRecord record) {
-        String digest = record.getActive().getVersion().getDigest();
-        return findLastProven(record, version -> !version.getDigest().equals(digest));
-    }
-
-    /** Returns the version that an undo activates, or null if none is proven or the last change was an undo. */
-    public static @Nullable ProvenVersion findUndoTarget(RolloutRecord record) {
-        return record.getUndone()
-                ? null
-                : findLastProven(
-                        record, version -> !version.equals(record.getActive().getVersion()));
-    }
-
     /** Returns the digest that is active after an undo; empty if there is none to return to. */
     public static String getUndoDigest(ModelPolicy policy) {
         RolloutRecord record = getRecord(policy);
-        ProvenVersion target = findUndoTarget(record);
+        VersionDefinition target = VersionDefinitions.findUndoTarget(policy);
         if (target != null) {
             return target.getVersion().getDigest();
         }

@@ -91,7 +91,8 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         this.caller = caller;
         model = route.model;
         scheduler = model.gateway.scheduler;
-        criteria = route.replicas.createCriteria(digest, route.claim, route.rankRequest(caller.getCaller()));
+        criteria = route.replicas.createCriteria(
+                digest, !caller.getModelVersion().isEmpty(), route.claim, route.rankRequest(caller.getCaller()));
         origin = caller.getOrigin();
         if (findLoweredPriority() != null) {
             criteria.requireSharedSlot();
@@ -220,7 +221,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     /** An attempt has ended, after {@code runNanos} on each of its slots that it did not share with a batch. */
     void recordSlotTime(long runNanos) {
         if (runNanos > 0) {
-            long slotNanos = runNanos * Math.max(1, model.getPolicy().getThreads());
+            long slotNanos = runNanos * model.getThreadCount();
             criteria.rank.recordCost(slotNanos);
             route.host.recordSlotTime(caller.getCaller(), model.name, slotNanos);
         }
@@ -373,6 +374,9 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
                     "model '" + model.name + "' rejected the inputs: " + completed.getErrorMessage()));
         } else if (!model.isApproved(digest)) {
             onAttemptFailed(attempt, Reason.DIGEST_REVOKED, "ran on " + digest + ", which is no longer approved");
+        } else if (criteria.digest.isEmpty() && model.getRoles().isHalted(attempt.replica.version)) {
+            budgetExempt = true;
+            onAttemptFailed(attempt, Reason.MODEL_FAILED, "ran on " + digest + ", whose rollout has halted meanwhile");
         } else if (!route.host.hasLease()) {
             failWithFallback(
                     Reason.DEADLINE,

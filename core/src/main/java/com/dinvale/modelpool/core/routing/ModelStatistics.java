@@ -132,6 +132,12 @@ public final class ModelStatistics {
         current.setOfferedCount(current.getOfferedCount() + 1);
     }
 
+    /** Follows the offer of a request that names the held canary. */
+    void recordNamedCanary() {
+        ModelDemand.Builder current = markActive();
+        current.setNamedCanaryCount(current.getNamedCanaryCount() + 1);
+    }
+
     @SuppressWarnings("EnumOrdinal")
     void recordFailure(Reason reason) {
         failureCounts[reason.ordinal()]++;

@@ -80,6 +80,9 @@ public final class Router<P> {
             caller.onFailure(route.refuseInactiveVersion(digest), CallTrace.NONE);
         } else if (route != null) {
             route.recordOffer();
+            if (!digest.isEmpty() && digest.equals(route.model.getPolicy().getCanaryDigest())) {
+                route.statistics.recordNamedCanary();
+            }
             Call<P> call = new Call<>(route, caller, digest);
             return call.acquireToken() ? call : null;
         }

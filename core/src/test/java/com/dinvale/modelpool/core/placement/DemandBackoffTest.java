@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -69,6 +70,27 @@ class DemandBackoffTest {
         messageCostNanos = 0;
         pool.advanceSeconds(7);
         assertThat(countMessagesInOneSecond()).isGreaterThan(normalCount * 9 / 10);
+    }
+
+    @Test
+    void idleCanaryStageOutlastsTheDelayOfTheReports() {
+        RolloutFixture fixture = new RolloutFixture(1);
+        fixture.startModel(4, 3, 2, 0);
+        fixture.pool.addModels(fixture.pool
+                .createModel("busy", Priority.STANDARD, 256, 10, 1, 1)
+                .setDeadlineNanos(1000 * MILLISECOND));
+        SimulatedClient client = new SimulatedClient(fixture.pool, Map.of("busy", 20.0));
+        fixture.pool.queueDelayNanos = () -> 1400 * MILLISECOND;
+        fixture.pool.advanceSeconds(20);
+        assertThat(client.computeSuccessRatio()).isGreaterThan(0.5);
+
+        fixture.startRollout("b");
+        fixture.pool.advanceUntil(() -> fixture.getRecord().getActive().getStage() == Stage.CANARY);
+
+        // The stage's own 3 s, and the longest period of the reports.
+        assertThat(fixture.pool.advanceUntil(
+                        () -> fixture.getRecord().getActive().getStage() != Stage.CANARY))
+                .isBetween(3 + 1.6, 15.0);
     }
 
     /** Until their deadline, the blocked requests show only as running attempts in the reports. */

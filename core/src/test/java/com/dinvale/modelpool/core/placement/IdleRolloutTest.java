@@ -8,7 +8,6 @@ import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -145,7 +144,6 @@ class IdleRolloutTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "rejecting-stable-version-stays.md", message = "digests with results after the halt")
     void stableVersionThatRejectsEveryRequestIsReplacedAfterAHalt() {
         fixture.behaviorsByDigest.put("b", Behavior.REJECTING);
         completeWithoutRequests(0);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.api.pool.ModelVersions;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +69,18 @@ class LabelRolloutTest {
     }
 
     @Test
+    void labelReturnsByTwoVersionsAfterAnUndoAndARevocation() {
+        deployVersion("second", LABEL, "complete");
+        deployVersion("third", LABEL, "complete");
+        fixture.undoRollout();
+        fixture.waitForPhase("complete");
+        fixture.revokeDigest("second");
+        fixture.waitForPhase("complete");
+
+        assertThat(fixture.collectResultDigests()).containsExactly(FIRST);
+    }
+
+    @Test
     void labelKeepsServingThroughARolloutBesideAHeldCanary() {
         fixture.holdCanary("other", 20);
         fixture.pool.advanceSeconds(5);
@@ -80,7 +91,6 @@ class LabelRolloutTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "label-moves-before-rollout.md", message = "failed requests beside the held canary")
     void failingVersionFailsNoRequestBesideAHeldCanary() {
         fixture.holdCanary("other", 20);
         fixture.pool.advanceSeconds(5);

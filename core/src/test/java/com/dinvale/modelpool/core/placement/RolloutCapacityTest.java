@@ -76,6 +76,25 @@ class RolloutCapacityTest {
                 .isTrue();
     }
 
+    @Test
+    void crashDuringABlockedRolloutIsRepairedWithTheStableVersion() {
+        pool.addWorkers(3, SimulatedPool.createSpec(4, 1024, 3));
+        pool.addModels(
+                pool.createModel("large", Priority.CRITICAL, 700, 30, 2, 2),
+                pool.createModel("small", Priority.CRITICAL, 100, 30, 3, 3));
+        pool.waitUntilSettled();
+        pool.updateModel("small", model -> model.setMemoryBytes(400 << 20));
+        pool.advanceSeconds(40);
+        assertThat(pool.describeModel("small").rollout().phase()).isEqualTo("rolling");
+
+        pool.listHolders("large").getFirst().crashReplicas();
+        pool.advanceSeconds(40);
+
+        assertThat(pool.isReserveSatisfied("small") && pool.isReserveSatisfied("large"))
+                .as(pool.formatLayout())
+                .isTrue();
+    }
+
     @ParameterizedTest
     @EnumSource(
             value = Priority.class,

@@ -6,11 +6,12 @@ import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.Priority;
-import com.dinvale.modelpool.api.proto.ProvenVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.api.proto.VersionDefinition;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import com.dinvale.modelpool.core.rollout.VersionDefinitions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -165,12 +166,10 @@ final class RolloutFixture {
     }
 
     private static ModelPolicy.Builder activateVersion(
-            ModelPolicy.Builder model, @Nullable ProvenVersion proven, String defaultDigest) {
+            ModelPolicy.Builder model, @Nullable VersionDefinition proven, String defaultDigest) {
         return proven == null
                 ? model.setActiveDigest(defaultDigest)
-                : model.setActiveDigest(proven.getVersion().getDigest())
-                        .setRuntime(proven.getVersion().getRuntime())
-                        .setMemoryBytes(proven.getVersion().getMemoryBytes());
+                : VersionDefinitions.applyDefinition(model.build(), proven);
     }
 
     /** Has no effect where the command is refused. */
@@ -179,7 +178,7 @@ final class RolloutFixture {
         if (!digest.isEmpty()) {
             editModel(
                     RolloutRecords.formatUndoSummary(MODEL),
-                    model -> activateVersion(model, RolloutRecords.findUndoTarget(getRecord()), digest));
+                    model -> activateVersion(model, VersionDefinitions.findUndoTarget(getPolicy()), digest));
         }
     }
 
@@ -193,7 +192,7 @@ final class RolloutFixture {
                 model -> (model.getActiveDigest().equals(digest)
                                 ? activateVersion(
                                         model,
-                                        RolloutRecords.findTakeover(getRecord()),
+                                        VersionDefinitions.findTakeover(getPolicy()),
                                         remaining.getLast().getDigest())
                                 : model)
                         .clearApproved()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
 import java.util.List;
@@ -364,6 +365,37 @@ class RolloutOutcomeTest {
         pool.advanceSeconds(60);
 
         assertThat(fixture.getRollout().phase()).as("%s", fixture.getRollout()).isEqualTo("complete");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6})
+    void versionThatFailsAfterReplacingMostReplicasGivesNoFurtherResult(int reserve) {
+        fixture.startModel(14, 3, reserve, reserve == 0 ? 250 : 60);
+        fixture.startRollout("b");
+        fixture.waitForPhase("rolling");
+        pool.advanceUntil(() -> countActiveReplicas("b") > countActiveReplicas(FIRST));
+        assertThat(fixture.getRollout().phase()).isEqualTo("rolling");
+
+        DemandReport.Builder report = DemandReport.newBuilder();
+        report.addModelsBuilder()
+                .setModel(MODEL)
+                .addDigestsBuilder()
+                .setDigest("b")
+                .setModelFailureCount(2000);
+        pool.planner.onDemandReport("router-0", report.build());
+        pool.advanceUntil(() -> !fixture.getRollout().phase().equals("rolling"));
+
+        assertThat(fixture.getRollout().phase()).isEqualTo("halted");
+        pool.advanceSeconds(0.1);
+        assertThat(fixture.collectReplies(10)).extracting(Reply::digest).containsOnly(FIRST);
+        assertThat(pool.isReserveSatisfied(MODEL)).isTrue();
+    }
+
+    private long countActiveReplicas(String digest) {
+        return pool.listReady(MODEL).stream()
+                .filter(replica ->
+                        replica.getDigest().equals(digest) && replica.getReplicaClass() != ReplicaClass.STANDBY)
+                .count();
     }
 
     private void failWithoutAProvenReplica() {

@@ -29,7 +29,9 @@ import com.dinvale.modelpool.core.slots.RequestOutcome;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -71,6 +73,7 @@ final class SimulatedWorker {
         }
     };
     private final List<ReplicaHost.Events> readyProcesses = new ArrayList<>();
+    private final Map<ReplicaHost.Events, ModelPolicy> modelsByProcess = new LinkedHashMap<>();
     private final double slowdown;
     private int loadingCount;
     private boolean spareTaken;
@@ -112,6 +115,14 @@ final class SimulatedWorker {
         return core.listReplicas().stream()
                 .filter(replica ->
                         isRunning() && replica.getModel().equals(model) && replica.getState() == ReplicaState.READY)
+                .toList();
+    }
+
+    /** Returns the policy with which each ready process runs. */
+    List<ModelPolicy> listProcessModels() {
+        return modelsByProcess.entrySet().stream()
+                .filter(entry -> readyProcesses.contains(entry.getKey()))
+                .map(Map.Entry::getValue)
                 .toList();
     }
 
@@ -286,8 +297,14 @@ final class SimulatedWorker {
                 .setRuntime(model.getRuntime())
                 .setMemoryBytes(model.getMemoryBytes())
                 .build();
+        modelsByProcess.put(events, model);
         return new ReplicaHost.Instance<>() {
             private boolean stopped;
+
+            @Override
+            public void updateModel(ModelPolicy next) {
+                modelsByProcess.replace(events, next);
+            }
 
             @Override
             public int getSlotsPerBatch() {
@@ -352,6 +369,7 @@ final class SimulatedWorker {
             public void stopProcess() {
                 stopped = true;
                 readyProcesses.remove(events);
+                modelsByProcess.remove(events);
                 scheduler.schedule(EXIT_NANOS, events::onExited);
             }
 

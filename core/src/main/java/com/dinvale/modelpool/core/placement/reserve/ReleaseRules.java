@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLO
 
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.core.placement.rules.DemandRules;
 import com.dinvale.modelpool.core.placement.rules.Rule;
 import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
@@ -84,7 +85,7 @@ final class ReleaseRules {
                 .toList();
     }
 
-    /** A successor on its predecessor's worker inherits the reserve in the assignment that evicts the predecessor. */
+    /** A successor on its predecessor's worker inherits the reserve in the assignment that releases the predecessor. */
     private static List<Action> transferReserves(ClusterState state, ModelState model) {
         Map<Replica, Double> slotsBySuccessor = new LinkedHashMap<>();
         List<Action> actions = new ArrayList<>();
@@ -93,8 +94,8 @@ final class ReleaseRules {
             if (successor != null
                     && successor.isEstablished(state.getNanos())
                     && replica.getWorker().isAssignable()) {
-                actions.add(new Action.Evict(
-                        replica, Eviction.Cause.REPLACED, "by " + successor.getDigest() + " on the same worker"));
+                actions.addAll(DemandRules.releaseReplaced(
+                        state, replica, "by " + successor.getDigest() + " on the same worker"));
                 slotsBySuccessor.merge(successor, replica.getReservedSlots(), Double::sum);
             }
         }
@@ -133,10 +134,10 @@ final class ReleaseRules {
                 String message = state.mustMigrate(replica)
                         ? "by a replica on another worker"
                         : "by " + model.getRollout().getTargetVersion().getDigest();
-                actions.add(
+                actions.addAll(
                         replacing
-                                ? new Action.Evict(replica, Eviction.Cause.REPLACED, message)
-                                : new Action.Assign(replica, ReplicaClass.ELASTIC, 0));
+                                ? DemandRules.releaseReplaced(state, replica, message)
+                                : List.of(new Action.Assign(replica, ReplicaClass.ELASTIC, 0)));
             }
         }
         return actions;

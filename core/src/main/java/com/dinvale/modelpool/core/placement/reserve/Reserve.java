@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
+import com.dinvale.modelpool.core.rollout.VersionDefinitions;
 import java.util.Comparator;
 import java.util.Map;
 
@@ -57,7 +58,7 @@ record Reserve(
                 policy.getPriority() == Priority.CRITICAL,
                 ModelState.getReserveReplicas(policy),
                 ModelState.getReserveSlots(policy),
-                new ExecutionShape(1, ExecutionShape.fromPolicy(policy).threadCount()),
+                new ExecutionShape(1, VersionDefinitions.getServingShape(policy).threadCount()),
                 ModelState.getMaxReplicas(policy),
                 policy.getWorkerSelectorMap());
     }

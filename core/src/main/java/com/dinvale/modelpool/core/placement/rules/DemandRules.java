@@ -259,6 +259,19 @@ public final class DemandRules {
                 .toList();
     }
 
+    /** Evicts a replica that has a successor, or keeps it in free memory while its rollout may halt. */
+    public static List<Action> releaseReplaced(ClusterState state, Replica replica, String message) {
+        if (!replica.isRetainedForHalt()
+                || state.isMisplaced(replica)
+                || replica.getWorker().isImpaired()
+                || state.isDemandUnknown()) {
+            return List.of(new Action.Evict(replica, Eviction.Cause.REPLACED, message));
+        }
+        return replica.isHaltStandby()
+                ? List.of()
+                : List.of(new Action.Assign(replica, ReplicaClass.STANDBY, 0), new Action.Retire(replica, true));
+    }
+
     /** Replaces unpinned replicas that are outdated or on a worker that they must leave. */
     private static List<Action> retireObsolete(ClusterState state, ModelState model) {
         boolean demandUnknown = state.isDemandUnknown();
@@ -277,7 +290,9 @@ public final class DemandRules {
         // In a full pool a successor evicts its predecessor, so the loading ones count toward the batch too.
         double batchSize = Math.ceil(ROLLOUT.unpinnedBatchShare() * replicas.size() - SLOT_TOLERANCE)
                 - state.countReplicas(
-                        model, replica -> replica.isRetiring() || !(replica.isReady() || replica.isStandby()));
+                        model,
+                        replica -> (replica.isRetiring() && !replica.isHaltStandby())
+                                || !(replica.isReady() || replica.isStandby()));
         boolean successorsPending = model.isFailingToLoad(nowNanos)
                 || model.getPendingCause(Purpose.DEMAND) == PendingCause.DEFERRED
                 || replicas.stream()
@@ -328,7 +343,10 @@ public final class DemandRules {
                 String message = replica.isOutdated()
                         ? "its version is outdated or has failed"
                         : "its worker has no slot for it or is being emptied";
-                actions.add(new Action.Evict(replica, Eviction.Cause.REPLACED, message));
+                actions.addAll(
+                        unneeded
+                                ? List.of(new Action.Evict(replica, Eviction.Cause.REPLACED, message))
+                                : releaseReplaced(state, replica, message));
             } else if (!replica.isRetiring() && (state.mustMigrate(replica) || halted || batchSize-- > 0)) {
                 actions.add(new Action.Retire(replica, true));
             }

@@ -117,7 +117,10 @@ public final class VictimSelector {
             excess = excess.plus(Footprint.ofReplica(booked.getMemoryBytes(), false));
         }
         Replica conflict = occupancy.findConflict(request.model().getName(), request.version());
-        if (conflict != null && (conflict.getModel() != request.model() || classifyVictim(conflict) == null)) {
+        // A held canary may have the stable version, and must not keep the reserve off its worker.
+        if (conflict != null
+                && ((conflict.getModel() != request.model() && !request.isPinned())
+                        || classifyVictim(conflict) == null)) {
             return null;
         }
         List<Replica> selected = new ArrayList<>(conflict == null ? List.of() : List.of(conflict));

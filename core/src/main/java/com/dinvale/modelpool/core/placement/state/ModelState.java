@@ -17,6 +17,7 @@ import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.core.policy.Footprint;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import com.dinvale.modelpool.core.rollout.VersionDefinitions;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -145,7 +146,11 @@ public final class ModelState {
     /** Returns whether a load of {@code version} on {@code worker} would go into a shared process. */
     public boolean sharesProcess(ReplicaVersion version, WorkerState worker) {
         return worker.getSpec().getMaxSharedReplicas() > 0
-                && ProcessSharing.mayShare(policy, version.getRuntime(), version.getMemoryBytes())
+                && ProcessSharing.mayShare(
+                        VersionDefinitions.isActive(policy, version)
+                                ? policy
+                                : VersionDefinitions.applyDefinition(
+                                        policy, VersionDefinitions.getDefinition(policy, version)))
                 && !isQuarantined(version.getDigest());
     }
 
@@ -192,12 +197,12 @@ public final class ModelState {
     /** Exclusive slots come in multiples of the model's threads. */
     public static double getReserveSlots(ModelPolicy policy) {
         return policy.getPriority() == Priority.CRITICAL
-                ? ExecutionShape.fromPolicy(policy).roundUpSlots(policy.getReserveSlots() - SLOT_TOLERANCE)
+                ? VersionDefinitions.getServingShape(policy).roundUpSlots(policy.getReserveSlots() - SLOT_TOLERANCE)
                 : policy.getReserveSlots();
     }
 
     public ExecutionShape getShape() {
-        return ExecutionShape.fromPolicy(policy);
+        return heldCanary ? ExecutionShape.fromPolicy(policy) : VersionDefinitions.getServingShape(policy);
     }
 
     /** Returns the slots that {@code rate} requests per second keep busy; 0 if the service time is unknown. */

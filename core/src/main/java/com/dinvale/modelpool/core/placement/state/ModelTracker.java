@@ -33,6 +33,7 @@ public final class ModelTracker {
         state.markDirty(model);
         ModelState canary = state.findHeldCanary(demand.getModel());
         if (canary != null) {
+            model.getHistory().recordOffers(demand, nowNanos);
             canary.getSlots().recordDemand(demand, nowNanos);
             state.markDirty(canary);
         }
@@ -52,15 +53,22 @@ public final class ModelTracker {
         return !ready.isEmpty() && ready.stream().allMatch(replica -> state.estimateSlots(replica) < 1);
     }
 
-    /** A held canary gets its percentage of the rate, and keeps one replica without any. So does a check of the signature. */
+    /**
+     * A held canary gets the requests that name it and its percentage of the others, and keeps one replica without any. So
+     * does a check of the signature.
+     */
     public void updateDemand(ModelState model) {
         long nowNanos = state.getNanos();
         ModelPolicy policy = model.getPolicy();
         double rate = Math.min(model.getDemand().estimateRate(nowNanos), policy.getQuotaRate());
+        double namedShare = model.getHistory().computeNamedCanaryShare(nowNanos);
         if (model.isHeldCanary()) {
-            rate = Math.max(rate * policy.getCanaryPercent() / 100, DemandEstimator.MIN_RATE);
+            double share = namedShare + (1 - namedShare) * policy.getCanaryPercent() / 100;
+            rate = Math.max(rate * share, DemandEstimator.MIN_RATE);
         } else if (model.getRollout().needsStableReplica()) {
             rate = Math.max(rate, DemandEstimator.MIN_RATE);
+        } else if (namedShare > 0 && !model.getHistory().isCanaryInService()) {
+            rate = Math.max(rate * (1 - namedShare), Math.min(rate, DemandEstimator.MIN_RATE));
         }
         double previousSlots = model.getSlots().getSharedSlotsPerReplica();
         model.getSlots()

@@ -172,6 +172,18 @@ public final class Replica {
         return !version.equals(model.getRollout().getTargetVersion());
     }
 
+    /** Returns whether the replica, once it is replaced, should stay loaded until its rollout can no longer halt. */
+    public boolean isRetainedForHalt() {
+        return isReady()
+                && !model.getPolicy().hasMaxReplicas()
+                && model.getRollout().retainsVersion(version);
+    }
+
+    /** Returns whether the replica has been replaced, and stays only for a halt. Any load may evict it. */
+    public boolean isHaltStandby() {
+        return retiring && isStandby() && isRetainedForHalt();
+    }
+
     /** Returns whether the replica has a version under evaluation beside the one that serves. */
     public boolean isCanary() {
         return (model.isHeldCanary() || model.getRollout().isInCanaryStage()) && !isOutdated();

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * COMPLETE  -> UNCHECKED  its first requests all fail, so it is compared with the stable version after all
  * any       -> HALTED     it fails, and the record still has a stable version
  * </pre>
+ *
+ * <p>While a halted record has a reference, the planner treats that version as a candidate in its canary stage.
  */
 public final class Rollout {
     private static final int MAX_REASON_LENGTH = 2000;
@@ -56,6 +58,8 @@ public final class Rollout {
      * @param idle the model gets no requests
      * @param unloadable the version that should serve has no ready replica, and cannot get one
      * @param missingPinnedCount the part of the reserve that no report shows as ready, and that a silent worker may hold
+     * @param stableReplaced the stable version has replicas, and all of them stay only for a halt
+     * @param reportDelayNanos by how much the gateways' reports may be late, because the leader has slowed them down
      * @param missingEvidence why the leader may not learn how the version handles the requests; empty if it does
      */
     record Observation(
@@ -65,6 +69,8 @@ public final class Rollout {
             boolean idle,
             boolean unloadable,
             int missingPinnedCount,
+            boolean stableReplaced,
+            long reportDelayNanos,
             String missingEvidence) {
         Set<ReplicaVersion> getLoadedVersions() {
             return readyCounts.keySet();
@@ -80,7 +86,10 @@ public final class Rollout {
     private final boolean held;
     private final Evaluation evaluation;
     private boolean replacing;
-    private boolean stableFailed;
+    /** The failures of the stable version's replicas since one of them last became ready. */
+    private int stableFailureCount;
+    /** The version has passed its last verdict, so the replaced replicas of the stable one may go. */
+    private boolean stableReleased;
     /** The stable version is ready, and no worker has reported a replica of an outgoing one. */
     private boolean outgoingVacated;
     /** Every reported replica has the new version, but they do not cover the reserve. */
@@ -120,13 +129,26 @@ public final class Rollout {
             case UNCHECKED, CANARY -> held ? Phase.HELD : replacing ? Phase.CANARY : Phase.LOADING;
             case ROLLING -> loadedWithoutRecord ? Phase.COMPLETE : replacing ? Phase.ROLLING : Phase.LOADING;
             case COMPLETE -> Phase.COMPLETE;
-            case HALTED, UNRECOGNIZED -> Phase.HALTED;
+            case HALTED, UNRECOGNIZED -> hasReference() ? Phase.CANARY : Phase.HALTED;
         };
+    }
+
+    /** Returns whether the rollout has halted, and the stable version is being compared with the one before it. */
+    public boolean hasReference() {
+        return !held && RolloutRecords.hasReference(history.getRecord());
     }
 
     /** Returns the phase for operators. A version is not called halted while it can still give a result. */
     public String formatPhase() {
-        return isRollingBack() ? "rolling_back" : EventLog.formatKeyword(getPhase());
+        RolloutRecord record = history.getRecord();
+        boolean digestServes = !held
+                && getProgress().getStage() == Stage.HALTED
+                && !record.getStable().getDigest().equals(version.getDigest())
+                && record.getOutgoingList().stream()
+                        .anyMatch(outgoing -> outgoing.getDigest().equals(version.getDigest()));
+        return isRollingBack() || digestServes
+                ? "rolling_back"
+                : EventLog.formatKeyword(hasReference() ? Phase.HALTED : getPhase());
     }
 
     /** Returns {@link #formatPhase} at the previous call. */
@@ -159,6 +181,9 @@ public final class Rollout {
 
     /** Returns the version that every replica should end up with; its digest is empty if there is none. */
     public ReplicaVersion getTargetVersion() {
+        if (hasReference()) {
+            return history.getRecord().getReference();
+        }
         return getPhase() != Phase.HALTED && !isRestoringStable()
                 ? version
                 : held ? NO_VERSION : history.getRecord().getStable();
@@ -171,7 +196,9 @@ public final class Rollout {
 
     /** Returns the version for a missing part of the reserve. A larger one that is still rolling may not fit beside the other reserves. */
     public ReplicaVersion getReserveVersion() {
-        return isGrowing() && !stableFailed ? history.getRecord().getStable() : getSafeVersion();
+        return isGrowing() && stableFailureCount < LOADS.failureCount()
+                ? history.getRecord().getStable()
+                : getSafeVersion();
     }
 
     /** Returns whether the new version needs more memory than the stable one that it is to replace. */
@@ -187,7 +214,7 @@ public final class Rollout {
 
     /** Returns whether this is the rollout of the active version, and that has yet to pass its canary stage. */
     public boolean isInCanaryStage() {
-        return !held && RolloutRecords.isInCanaryStage(history.getRecord()) && !isRestoringStable();
+        return (!held && RolloutRecords.isInCanaryStage(history.getRecord()) && !isRestoringStable()) || hasReference();
     }
 
     /** Returns whether the stable version must load, even without requests, because this leader has not seen its signature. */
@@ -204,11 +231,20 @@ public final class Rollout {
         return !held
                 && record.getActive().getStage() == Stage.UNCHECKED
                 && record.getOutgoingCount() > 0
-                && (isRollingBack() || !(outgoingVacated || stableFailed || isShrinking()));
+                && (isRollingBack() || !(outgoingVacated || stableFailureCount > 0 || isShrinking()));
     }
 
     private boolean isShrinking() {
         return history.getRecord().getStable().getMemoryBytes() > version.getMemoryBytes();
+    }
+
+    /** Returns whether {@code other} is the stable version, and requests may yet halt the version that is replacing it. */
+    boolean retainsVersion(ReplicaVersion other) {
+        return !held
+                && !stableReleased
+                && getProgress().getStage() == Stage.ROLLING
+                && evaluation.countRequests() > 0
+                && other.equals(history.getRecord().getStable());
     }
 
     /** Returns whether gateways may send any request to {@code other}. */
@@ -236,11 +272,13 @@ public final class Rollout {
     void recordReady(ReplicaVersion loaded) {
         if (loaded.equals(version)) {
             evaluation.recordReady();
+        } else if (loaded.equals(history.getRecord().getStable())) {
+            stableFailureCount = 0;
         }
     }
 
     void recordFailure(ReplicaVersion failed, ReplicaFailure failure) {
-        stableFailed |= failed.equals(history.getRecord().getStable());
+        stableFailureCount += failed.equals(history.getRecord().getStable()) ? 1 : 0;
         if (failed.equals(version)) {
             evaluation.recordFailure(failure);
         }
@@ -267,7 +305,7 @@ public final class Rollout {
         if (stage == Stage.COMPLETE) {
             return judgeFirstRequests(next, replicas, policy);
         }
-        RolloutRecord judged = held ? null : judgeUnconfirmedStable(next.build());
+        RolloutRecord judged = held ? null : judgeUnconfirmedStable(next.build(), replicas.idle());
         if (judged != null) {
             return judged;
         }
@@ -329,7 +367,9 @@ public final class Rollout {
         boolean loadsAtOnce = unchecked
                 ? skipsCanaryStage && !needsStableReplica()
                 : idleOnDemand && !getProgress().getResultRequired();
-        boolean replaced = loaded.stream().allMatch(version::equals);
+        boolean replaced = loaded.stream()
+                .allMatch(other ->
+                        other.equals(version) || (replicas.stableReplaced() && other.equals(record.getStable())));
         boolean loadedAlone = replaced && replicas.soakNanos() >= 0 && !replicas.loading();
         awaitingReserve = loadedAlone
                 && getProgress().getStage() == Stage.ROLLING
@@ -386,26 +426,36 @@ public final class Rollout {
      * After two changes without a request, the stable version has never given a result either. Returns the record after
      * its first outcomes, or null while there is nothing to change.
      */
-    private @Nullable RolloutRecord judgeUnconfirmedStable(RolloutRecord record) {
+    private @Nullable RolloutRecord judgeUnconfirmedStable(RolloutRecord record, boolean idle) {
         ReplicaVersion stable = record.getStable();
         ReplicaVersion rollback = RolloutRecords.findRollback(record, stable);
         if (rollback == null) {
             return null;
         }
         if (history.hasResult(stable)) {
-            RolloutRecord.Builder next = record.toBuilder();
+            RolloutRecord.Builder next = record.toBuilder().clearReference();
             next.getProvenBuilderList().stream()
                     .filter(proven -> proven.getVersion().equals(stable))
                     .forEach(ProvenVersion.Builder::clearUnconfirmed);
             return next.build();
         }
-        // Rejections may be the inputs' fault. They count only in a canary stage, which repeats them on the earlier
-        // version.
+        // Rejections may be the inputs' fault. They count only while another version gets a share of the requests.
         boolean bothReject = record.getActive().getStage() == Stage.CANARY && evaluation.hasOnlySharedRejections();
-        if (!bothReject && !history.hasOnlyFailed(stable)) {
-            return null;
+        boolean referenceAnswers = history.getReferenceResultCount() >= ROLLOUT.sufficientRequestCount();
+        if (!bothReject && !referenceAnswers && !history.hasOnlyFailed(stable)) {
+            boolean compares = record.getActive().getStage() == Stage.HALTED
+                    && !idle
+                    && (hasReference() || history.getStableRejectionCount() >= LOADS.failureCount());
+            if (compares == hasReference()) {
+                return null;
+            }
+            return (compares
+                            ? record.toBuilder().setReference(rollback)
+                            : record.toBuilder().clearReference())
+                    .build();
         }
         RolloutRecord.Builder next = RecordChanges.retainProven(record, other -> !other.equals(stable))
+                .clearReference()
                 .setStable(rollback)
                 .addOutgoing(stable);
         // What the canary stage has compared so far shows nothing.
@@ -419,7 +469,8 @@ public final class Rollout {
             RolloutRecord.Builder next, Observation replicas, ModelPolicy policy, long nowNanos) {
         soakStartNanos = Objects.requireNonNullElse(soakStartNanos, nowNanos);
         long soakNanos = Math.min(replicas.soakNanos(), nowNanos - soakStartNanos);
-        if (soakNanos < computeRequiredSoakNanos(replicas.idle())) {
+        if (soakNanos
+                < computeRequiredSoakNanos(replicas.idle()) + (replicas.idle() ? replicas.reportDelayNanos() : 0)) {
             return next.build();
         }
         Evaluation.Verdict verdict = evaluation.decideVerdict(
@@ -431,7 +482,9 @@ public final class Rollout {
             case FAILED -> recordHalt(next, replicas, verdict.reason());
             case PASSED -> {
                 if (!isInCanaryStage()) {
-                    yield recordCompletion(next, policy);
+                    // The stable replicas go first, because a gateway may learn of the completion late.
+                    stableReleased = true;
+                    yield replicas.stableReplaced() ? next.build() : recordCompletion(next, policy);
                 }
                 evaluation.recordPassedCanaryStage();
                 yield setStage(next, Stage.ROLLING).build();

@@ -30,6 +30,8 @@ public final class RolloutTracker {
     private final Map<String, Long> messageNanosByGateway = new HashMap<>();
     private PolicySnapshot appliedPolicy = PolicySnapshot.NONE;
     private long lastSequence;
+    private long reportDelayNanos;
+    private long reportDelayExpiryNanos;
 
     public RolloutTracker(ClusterState state, StateWriter writer, EventLog events, long term) {
         this.state = state;
@@ -41,6 +43,19 @@ public final class RolloutTracker {
     /** Receives every message of a gateway, heartbeats included. */
     public void recordGatewayMessage(String gatewayId) {
         messageNanosByGateway.put(gatewayId, state.getNanos());
+    }
+
+    /** Receives the interval of every report of demand. A gateway may double it for the next one. */
+    public void recordReportInterval(long intervalNanos) {
+        long delayNanos = 2 * (intervalNanos - PlacementThresholds.DEMAND.windowNanos());
+        if (delayNanos >= getReportDelayNanos()) {
+            reportDelayNanos = Math.min(delayNanos, PlacementThresholds.ROLLOUT.maxSoakNanos());
+            reportDelayExpiryNanos = state.getNanos() + PlacementThresholds.ROLLOUT.maxSoakNanos();
+        }
+    }
+
+    private long getReportDelayNanos() {
+        return state.getNanos() - reportDelayExpiryNanos < 0 ? reportDelayNanos : 0;
     }
 
     /** Finds out, once in each round, whether a gateway may be serving without reporting to this leader. */
@@ -137,6 +152,10 @@ public final class RolloutTracker {
         long pinnedCount = inService.stream()
                 .filter(replica -> replica.isPinned() && replica.isServing())
                 .count();
+        List<Replica> stable = state.selectReplicas(
+                model,
+                replica -> replica.getVersion()
+                        .equals(model.getHistory().getRecord().getStable()));
         return new Rollout.Observation(
                 readyCounts,
                 soakNanos,
@@ -144,6 +163,8 @@ public final class RolloutTracker {
                 idle,
                 unloadable,
                 (int) Math.max(0, parent.getReserveReplicas() - pinnedCount),
+                !stable.isEmpty() && stable.stream().allMatch(Replica::isHaltStandby),
+                getReportDelayNanos(),
                 state.isDemandUnknown()
                         ? "a gateway does not report to the leader; see 'modelpool gateways'"
                         : describeMissingLink(model));

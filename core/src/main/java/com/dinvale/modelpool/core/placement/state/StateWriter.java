@@ -13,6 +13,7 @@ import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import com.dinvale.modelpool.core.rollout.VersionDefinitions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -247,10 +248,8 @@ public final class StateWriter {
     }
 
     private static ModelPolicy createCanaryPolicy(ModelPolicy policy) {
-        return policy.toBuilder()
-                .setActiveDigest(policy.getCanaryDigest())
-                .setMemoryBytes(
-                        policy.getCanaryMemoryBytes() > 0 ? policy.getCanaryMemoryBytes() : policy.getMemoryBytes())
+        ReplicaVersion version = RolloutRecords.getRecord(policy).getCanary().getVersion();
+        return VersionDefinitions.applyDefinition(policy, VersionDefinitions.getDefinition(policy, version))
                 // A worker decides by the model's own reserve.
                 .setIsolation(
                         ModelState.getReserveReplicas(policy) > 0 ? Isolation.ISOLATION_PROCESS : policy.getIsolation())

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.placement.state;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
 
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
+import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
@@ -24,8 +25,14 @@ final class VersionHistory {
     private final Set<ReplicaVersion> versionsWithResult = new HashSet<>();
 
     private final Map<ReplicaVersion, Long> errorCountsByVersion = new HashMap<>();
+    /** The stable version's rejections, and the results of the record's reference, since either has changed. */
+    private long stableRejectionCount;
+
+    private long referenceResultCount;
     private DecayingRate baselineRequests = new DecayingRate(DEMAND.popularitySeconds());
     private DecayingRate baselineErrors = new DecayingRate(DEMAND.popularitySeconds());
+    private final DecayingRate offeredRequests = new DecayingRate(DEMAND.meanSeconds());
+    private final DecayingRate namedCanaryRequests = new DecayingRate(DEMAND.meanSeconds());
     private RolloutRecord record = RolloutRecord.getDefaultInstance();
     private List<ReplicaVersion> servingVersions = List.of();
 
@@ -52,6 +59,11 @@ final class VersionHistory {
 
     void setRecord(RolloutRecord next) {
         ReplicaVersion baseline = getBaselineVersion();
+        if (!record.getStable().equals(next.getStable())
+                || !record.getReference().equals(next.getReference())) {
+            stableRejectionCount = 0;
+            referenceResultCount = 0;
+        }
         record = next;
         if (!baseline.equals(getBaselineVersion())) {
             baselineRequests = new DecayingRate(DEMAND.popularitySeconds());
@@ -88,12 +100,44 @@ final class VersionHistory {
         } else {
             errorCountsByVersion.merge(reported, (long) errorCount, Long::sum);
         }
+        if (RolloutRecords.matchesVersion(reported, record.getStable())) {
+            stableRejectionCount += outcomes.getInvalidCount();
+        } else if (RolloutRecords.matchesVersion(reported, record.getReference())) {
+            referenceResultCount += outcomes.getResultCount();
+        }
         statisticsByDigest.put(
                 outcomes.getDigest(), getStatistics(outcomes.getDigest()).addOutcomes(outcomes));
         if (!underEvaluation) {
             baselineErrors.addCount(errorCount, nowNanos);
             baselineRequests.addCount(errorCount + outcomes.getResultCount(), nowNanos);
         }
+    }
+
+    /** Only while the model has a held canary. */
+    void recordOffers(ModelDemand demand, long nowNanos) {
+        offeredRequests.addCount(demand.getOfferedCount(), nowNanos);
+        namedCanaryRequests.addCount(demand.getNamedCanaryCount(), nowNanos);
+    }
+
+    /** Returns the part of the recent requests that name the held canary. */
+    double computeNamedCanaryShare(long nowNanos) {
+        double offeredRate = record.hasCanary() ? offeredRequests.getRate(nowNanos) : 0;
+        return offeredRate == 0 ? 0 : Math.min(1, namedCanaryRequests.getRate(nowNanos) / offeredRate);
+    }
+
+    /** Returns whether the replicas in service answer the requests that name the held canary. */
+    boolean isCanaryInService() {
+        return servingVersions.stream()
+                .anyMatch(version -> version.getDigest()
+                        .equals(record.getCanary().getVersion().getDigest()));
+    }
+
+    long getStableRejectionCount() {
+        return stableRejectionCount;
+    }
+
+    long getReferenceResultCount() {
+        return referenceResultCount;
     }
 
     boolean hasResult(ReplicaVersion version) {

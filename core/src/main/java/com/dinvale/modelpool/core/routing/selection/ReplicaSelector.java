@@ -251,9 +251,13 @@ public final class ReplicaSelector {
         group.inFlightCount += sign * replica.getInFlightCount();
     }
 
-    /** Creates the criteria of a request for {@code digest}, or for the serving versions if it is empty. */
-    public ReplicaCriteria createCriteria(String digest, CpuClaim claim, RequestRank rank) {
-        double heldShare = model.getPolicy().getCanaryPercent() / 100;
+    /**
+     * Creates the criteria of a request for {@code digest}, or for the serving versions if it is empty. Unless it {@code
+     * namesVersion}, it may be part of the held canary's share.
+     */
+    public ReplicaCriteria createCriteria(String digest, boolean namesVersion, CpuClaim claim, RequestRank rank) {
+        double heldShare =
+                namesVersion && digest.isEmpty() ? 0 : model.getPolicy().getCanaryPercent() / 100;
         double canaryShare = 0;
         for (Group group : groups.values()) {
             if (group.role == Role.CANARY && matchesDigest(group, digest)) {

@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import com.dinvale.modelpool.core.rollout.VersionDefinitions;
 import com.dinvale.modelpool.core.slots.CpuPressure;
 import java.util.function.IntSupplier;
 
@@ -166,7 +167,12 @@ public final class ModelContext {
 
     /** Returns the mean slot time of a request without its wait for a CPU. */
     public long getCostNanos() {
-        return (cost.getMeanNanos() == 0 ? serviceTime : cost).getMeanNanos() * Math.max(1, policy.getThreads());
+        return (cost.getMeanNanos() == 0 ? serviceTime : cost).getMeanNanos() * getThreadCount();
+    }
+
+    /** Returns the threads of the version that serves, which differ from the policy's after a halt. */
+    public int getThreadCount() {
+        return VersionDefinitions.getServingShape(policy).threadCount();
     }
 
     /** Returns the mean time from an attempt's start to its end, preemption included; 0 if it is unknown. */

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.api.proto.VersionProgress;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,17 @@ public record VersionRoles(ModelPolicy policy, ModelRouting routing) {
         if (held && RolloutRecords.matchesVersion(version, routing.getCanary())) {
             return Role.HELD;
         }
-        return isCandidate(version) && version.getDigest().equals(policy.getActiveDigest()) ? Role.CANARY : Role.NONE;
+        boolean current = version.getDigest().equals(policy.getActiveDigest())
+                || version.getDigest().equals(policy.getRollout().getReference().getDigest());
+        return isCandidate(version) && current ? Role.CANARY : Role.NONE;
+    }
+
+    /** Returns whether the rollout of {@code version} has halted, and the version has left service. */
+    public boolean isHalted(ReplicaVersion version) {
+        VersionProgress active = policy.getRollout().getActive();
+        return active.getStage() == VersionProgress.Stage.HALTED
+                && version.equals(active.getVersion())
+                && getRole(version) == Role.NONE;
     }
 
     /** Returns whether a rollout has yet to prove {@code version}, which may be serving already. */
