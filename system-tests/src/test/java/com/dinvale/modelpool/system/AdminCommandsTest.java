@@ -171,7 +171,7 @@ class AdminCommandsTest {
     }
 
     @Test
-    void approveRollOutUndoAndRevoke() {
+    void approveRollOutUndoAndRevoke(@TempDir Path files) throws IOException {
         String newDigest = cluster.pushModel("new", 1, 0);
         assertFailure(cluster.runCommand("rollout", "start", "triage", newDigest), 2, "not approved");
         cluster.runCommand("approve", "triage", newDigest).requireSuccess();
@@ -198,6 +198,16 @@ class AdminCommandsTest {
         assertFailure(cluster.runCommand("approve", "triage", oldDigest), 1, "reapprove");
         assertThat(cluster.runCommand("history").requireSuccess())
                 .contains("admin  rollout undo triage", "~ triage: revoke " + oldDigest);
+
+        // Enough of an ONNX file to detect its format.
+        Path onnxFile = Files.writeString(files.resolve("model.onnx"), "\10\11\22\1a");
+        String onnxDigest =
+                cluster.runCommand("push", onnxFile.toString()).requireSuccess().split(" ", -1)[0];
+        cluster.runCommand("rollout", "start", "triage", onnxDigest, "--approve")
+                .requireSuccess();
+        assertThat(getModel().path("runtime").asString()).isEqualTo("onnx");
+        cluster.runCommand("rollout", "start", "triage", newDigest).requireSuccess();
+        assertThat(getModel().path("runtime").asString()).isEqualTo("synthetic");
     }
 
     @Test

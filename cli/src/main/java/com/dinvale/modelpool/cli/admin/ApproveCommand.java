@@ -35,20 +35,21 @@ public final class ApproveCommand extends EditCommand {
     protected void runCommand(AdminClient client) {
         String digest = resolveDigest(client, name, digestText);
         editModels(client, name, "approve " + name, reapprove, model -> {
-            ModelPolicy approving = addApproval(model, digest);
+            ModelPolicy approving = addApproval(
+                    model, digest, RolloutState.fetchState(client, name).getTargetDigest());
             return label == null
                     ? approving
                     : approving.toBuilder().putVersionLabels(label, digest).build();
         });
     }
 
-    /** A new digest gets the environment of the active one. */
-    static ModelPolicy addApproval(ModelPolicy model, String digest) {
+    /** A new digest gets the environment of {@code targetDigest}. */
+    static ModelPolicy addApproval(ModelPolicy model, String digest, String targetDigest) {
         if (ModelSchema.listDigests(model).contains(digest)) {
             return model;
         }
         ApprovedArtifact active = model.getApprovedList().stream()
-                .filter(artifact -> artifact.getDigest().equals(model.getActiveDigest()))
+                .filter(artifact -> artifact.getDigest().equals(targetDigest))
                 .findFirst()
                 .orElse(ApprovedArtifact.getDefaultInstance());
         return model.toBuilder()

@@ -55,6 +55,12 @@ public abstract class EditCommand extends ChangeCommand {
                 editModel(client, initial.getName(), initial, new ChangeOptions(summary, false, reapprove), edit));
     }
 
+    /** Edits the model {@code name} without any output. */
+    protected final void editExistingModel(
+            AdminClient client, String name, String summary, UnaryOperator<ModelPolicy> edit) {
+        repeatWhileStale(() -> editModel(client, name, null, new ChangeOptions(summary, false, false), edit));
+    }
+
     private static JsonNode repeatWhileStale(Supplier<AdminReply> change) {
         for (int attempt = 1; ; attempt++) {
             AdminReply reply = change.get();
@@ -116,12 +122,7 @@ public abstract class EditCommand extends ChangeCommand {
         String path = "/v1/pool/models/" + encodeUriPart(name);
         AdminReply reply = client.sendRequest("GET", path, null);
         if (reply.status() == 404 && initial != null) {
-            return sendChange(
-                    client,
-                    path,
-                    ModelEntry.formatJson(dropInvalidCanary(edit.apply(initial))),
-                    OptionalLong.of(0),
-                    options);
+            return sendEntry(client, path, dropInvalidCanary(edit.apply(initial)), 0, options);
         }
         if (reply.status() == 404) {
             // During a rolling upgrade, a leader of 0.4.0 has the model, but not the path.
@@ -131,7 +132,16 @@ public abstract class EditCommand extends ChangeCommand {
         ModelPolicy before = ModelEntry.parseJson(name, reply.body().getBytes(UTF_8));
         ModelPolicy after = dropInvalidCanary(edit.apply(before));
         checkEdit(client, List.of(before), List.of(after));
-        return sendChange(client, path, ModelEntry.formatJson(after), OptionalLong.of(revision), options);
+        return sendEntry(client, path, after, revision, options);
+    }
+
+    private AdminReply sendEntry(
+            AdminClient client, String path, ModelPolicy model, long revision, ChangeOptions options) {
+        AdminReply reply = sendChange(client, path, ModelEntry.formatJson(model), OptionalLong.of(revision), options);
+        // During a rolling upgrade, a leader of 0.5.0 does not know the key import_record.
+        return reply.status() == 400 && !model.getImportRecord().isEmpty()
+                ? sendEntry(client, path, model.toBuilder().clearImportRecord().build(), revision, options)
+                : reply;
     }
 
     protected static @Nullable ModelPolicy findModel(AdminClient client, String name) {

@@ -13,7 +13,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
 
 /** Changes a model's active digest, and follows the replacement of its replicas. */
 @Command(
@@ -66,16 +65,14 @@ public final class RolloutCommand {
                     throw new InvalidInputException(digest + " is not approved for " + name
                             + "; run 'modelpool approve' first, or add --approve");
                 }
-                ModelPolicy.Builder edited = ApproveCommand.addApproval(model, digest).toBuilder();
+                RolloutState rollout = RolloutState.fetchState(client, name);
+                ModelPolicy.Builder edited =
+                        ApproveCommand.addApproval(model, digest, rollout.getTargetDigest()).toBuilder();
                 if (percent == null) {
-                    JsonNode previous = digest.equals(model.getActiveDigest())
-                                    || !ModelSchema.listDigests(model).contains(digest)
-                            ? MissingNode.getInstance()
-                            : fetchRollout(client, name).path("undo_version");
-                    if (previous.path("digest").asString("").equals(digest)) {
-                        edited.setRuntime(previous.path("runtime").asString());
-                    }
-                    return edited.setActiveDigest(digest).build();
+                    // The leader detects the runtime of a digest that is new to the model.
+                    return rollout.activateDigest(edited.build(), digest)
+                            .setRuntimeOmitted(!ModelSchema.listDigests(model).contains(digest))
+                            .build();
                 }
                 if (model.getActiveDigest().isEmpty() || model.getActiveDigest().equals(digest)) {
                     throw new InvalidInputException(
@@ -86,13 +83,15 @@ public final class RolloutCommand {
         }
     }
 
-    /** Returns {@code model} with the digest, runtime and memory of {@code version}, from {@link #fetchRollout}. */
+    /** Returns {@code model} with the digest and the settings of {@code version}, from {@link #fetchRollout}. */
     static ModelPolicy activateVersion(ModelPolicy model, JsonNode version) {
         return model.toBuilder()
                 .setActiveDigest(version.path("digest").asString())
                 .setRuntime(version.path("runtime").asString())
                 .setMemoryBytes(version.path("memory_bytes").asLong())
                 .setMemoryDerived(version.path("memory_derived").asBoolean())
+                .setMaxBatchSize(version.path("max_batch_size").asInt(model.getMaxBatchSize()))
+                .setThreads(version.path("threads").asInt(model.getThreads()))
                 .build();
     }
 
@@ -132,8 +131,8 @@ public final class RolloutCommand {
             endCanary(
                     client,
                     "promote",
-                    model -> model.toBuilder()
-                            .setActiveDigest(model.getCanaryDigest())
+                    model -> RolloutState.fetchState(client, name)
+                            .activateDigest(model, model.getCanaryDigest())
                             .build());
         }
     }

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** How far a model's rollout has come, from the reply of {@code GET /v1/models/NAME}. */
 public record RolloutProgress(JsonNode model) {
@@ -35,9 +36,19 @@ public record RolloutProgress(JsonNode model) {
         }
     }
 
-    /** Returns once {@code digest}, which has just become active, serves. {@code printer} gets each cause of a long wait. */
+    /**
+     * Returns once {@code digest}, which has just become active, serves.
+     *
+     * @param includesCanary the held canary is the command's own, and must serve too
+     * @param printer gets each cause of a long wait
+     */
     public static void waitUntilServing(
-            AdminClient client, String name, String digest, Duration timeout, Consumer<String> printer) {
+            AdminClient client,
+            String name,
+            String digest,
+            boolean includesCanary,
+            Duration timeout,
+            Consumer<String> printer) {
         var watcher = new Predicate<RolloutProgress>() {
             long unblockedNanos = System.nanoTime();
             long printedNanos = System.nanoTime();
@@ -56,11 +67,11 @@ public record RolloutProgress(JsonNode model) {
                     printedState = progress.describeState();
                     printer.accept(printedState);
                 }
-                return (current && (progress.isServing() || progress.findFailure(true) != null))
-                        || nowNanos - unblockedNanos > MAX_BLOCKED_NANOS;
+                return (current && progress.hasEnded(includesCanary)) || nowNanos - unblockedNanos > MAX_BLOCKED_NANOS;
             }
         };
-        RolloutProgress progress = pollProgress(client, name, timeout, watcher);
+        RolloutProgress last = pollProgress(client, name, timeout, watcher);
+        RolloutProgress progress = includesCanary ? last : last.removeCanary();
         String active = progress.getText("/rollout/active_digest");
         if (!active.equals(digest)) {
             throw new OperationFailedException("another change has made " + active + " the active digest of " + name);
@@ -73,6 +84,17 @@ public record RolloutProgress(JsonNode model) {
             throw new OperationFailedException("the change stands, but " + name + " does not serve it yet: "
                     + progress.describeState() + "; follow it with 'modelpool rollout status " + name + " --wait'");
         }
+    }
+
+    /** A canary's failure ends the wait only once the active version has been judged too. */
+    boolean hasEnded(boolean includesCanary) {
+        RolloutProgress active = removeCanary();
+        return active.findFailure(true) != null
+                || (active.isServing() && (!includesCanary || isServing() || findFailure(true) != null));
+    }
+
+    private RolloutProgress removeCanary() {
+        return new RolloutProgress(((ObjectNode) model.deepCopy()).without("canary"));
     }
 
     private String describeState() {

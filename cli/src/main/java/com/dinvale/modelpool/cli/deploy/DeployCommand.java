@@ -59,6 +59,11 @@ public final class DeployCommand extends DeploymentCommand {
     Integer threadCount;
 
     @Override
+    ModelPolicy.Builder applyVersions(VersionChange change) {
+        return change.deployVersions();
+    }
+
+    @Override
     ModelPolicy.Builder applyOptions(ModelPolicy.Builder model) {
         if (maxBatchSize != null) {
             model.setMaxBatchSize(maxBatchSize);
@@ -77,14 +82,19 @@ public final class DeployCommand extends DeploymentCommand {
         }
         ObjectNode report = JsonNodeFactory.instance.objectNode();
         try {
-            Deployment deployment = createDeployment(workspace.unwrapArchive(path));
+            Path source = workspace.unwrapArchive(path);
+            Deployment deployment = createDeployment(source);
+            List<TritonConfig.VersionedStep> steps = deployment.maxBatchSize() == null
+                    ? List.of()
+                    : TritonConfig.readConfig(source).listVersionedSteps();
             ModelFormat format = deployment.versions().getFirst().format();
             if (environment != null && !format.getRuntime().equals("python")) {
                 throw new InvalidInputException(
                         "--environment is for Python models, but " + path + " is " + format.getDescription());
             }
             try (ArtifactStore store = openStore()) {
-                deployModel(client, store, deployment, report);
+                deployModel(client, store, deployment, steps, report);
+                registerEnsemble(client, steps, report);
             }
         } catch (IOException e) {
             throw createReadError(e);

@@ -16,7 +16,9 @@ import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.artifact.UploadSource;
 import com.dinvale.modelpool.cli.admin.EditCommand;
 import com.dinvale.modelpool.cli.admin.RolloutProgress;
+import com.dinvale.modelpool.cli.admin.RolloutState;
 import com.dinvale.modelpool.cli.artifact.StoreOptions;
+import com.dinvale.modelpool.cli.deploy.VersionChange.PushedVersion;
 import com.dinvale.modelpool.cli.options.Converters;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.io.IOException;
@@ -51,7 +53,7 @@ abstract class DeploymentCommand extends EditCommand {
     @Option(
             names = "--environment",
             paramLabel = "FILE|DIGEST",
-            description = "The packed environment of a Python model (default: that of its active version).")
+            description = "The packed environment of a Python model (default: that of the version that it replaces).")
     @Nullable
     String environment;
 
@@ -84,10 +86,6 @@ abstract class DeploymentCommand extends EditCommand {
     private final Map<Path, String> environmentDigestsByFile = new ConcurrentHashMap<>();
     private final Map<String, ModelPolicy> editedModelsByName = new ConcurrentHashMap<>();
 
-    /** A version in the store. {@code environment} is empty for none. */
-    private record PushedVersion(
-            String digest, String environment, @Nullable String label) {}
-
     final ArtifactStore openStore() {
         return storeOptions.openStore(cluster, StoreGrant.Access.WRITE);
     }
@@ -109,47 +107,104 @@ abstract class DeploymentCommand extends EditCommand {
         }
     }
 
-    /** Adds what it has done to {@code report}, also if it then throws. */
-    final void deployModel(AdminClient client, ArtifactStore store, Deployment deployment, ObjectNode report)
+    /**
+     * Adds what it has done to {@code report}, also if it then throws.
+     *
+     * @param steps those of an ensemble that name a version
+     */
+    final void deployModel(
+            AdminClient client,
+            ArtifactStore store,
+            Deployment deployment,
+            List<TritonConfig.VersionedStep> steps,
+            ObjectNode report)
             throws IOException {
         long startNanos = System.nanoTime();
         String name = deployment.name();
         String runtime = deployment.versions().getFirst().format().getRuntime();
         report.put("model", name).put("runtime", runtime);
-        deployment.notes().forEach(report.putArray("notes")::add);
-        deployment.notes().forEach(note -> printProgress(name, note));
-        ModelPolicy current = Objects.requireNonNullElseGet(findModel(client, name), () -> createModel(name));
-        String environmentDigest = runtime.equals("python") ? selectEnvironment(store, deployment, current) : "";
-        deployment.checkEnvironment(environmentDigest);
-        List<PushedVersion> versions = new ArrayList<>();
-        for (Deployment.Version version : deployment.versions()) {
-            versions.add(pushVersion(store, version, environmentDigest, current));
-        }
-        String digest = versions.getFirst().digest();
+        report.withArrayProperty("notes");
+        deployment.notes().forEach(note -> addNote(report, note));
+        VersionChange.Source source = pushDeployment(client, store, deployment, steps);
+        String digest = source.versions().getFirst().digest();
+        List<VersionChange> attempts = new ArrayList<>();
         JsonNode change = editOrCreateModel(client, createModel(name), "deploy " + name, reapprove, model -> {
-            ModelPolicy edited =
-                    applySettings(applyVersions(client, model, versions).setRuntime(runtime), deployment);
+            attempts.add(new VersionChange(
+                    model,
+                    source,
+                    other -> RolloutState.fetchState(client, other),
+                    () -> countRevocations(client, name)));
+            ModelPolicy edited = applySettings(applyVersions(attempts.getLast()));
             editedModelsByName.put(name, edited);
             report.putPOJO("labels", ModelVersions.listLabels(edited, digest));
             report.put("rate", edited.getQuotaRate());
             return edited;
         });
+        attempts.getLast().getNotes().forEach(note -> addNote(report, note));
         report.put("digest", digest).setAll((ObjectNode) change);
         change.path("changes")
                 .forEach(line -> printProgress(name, line.asString().replaceFirst("^. \\S+ ", "")));
-        if (dryRun || noWait) {
+        // An ensemble must not change before the new version of its step serves.
+        if (dryRun || (noWait && !(waitsForSteps() && attempts.getLast().replacesEnsembleStep()))) {
             printProgress(
                     name,
                     dryRun ? "dry run: the change is valid" : "acknowledged as revision " + change.path("revision"));
             return;
         }
-        RolloutProgress.waitUntilServing(client, name, digest, timeout, text -> printProgress(name, text));
+        ModelPolicy edited = Objects.requireNonNull(editedModelsByName.get(name));
+        if (!edited.getActiveDigest().equals(digest)) {
+            return;
+        }
+        boolean ownsCanary = source.versions().stream()
+                .skip(1)
+                .anyMatch(version -> version.digest().equals(edited.getCanaryDigest()));
+        RolloutProgress.waitUntilServing(client, name, digest, ownsCanary, timeout, text -> printProgress(name, text));
         printProgress(
                 name,
                 "version " + String.join(", ", ModelVersions.listLabels(fetchModel(client, name), digest))
                         + " serves at /v2/models/" + name + "/infer, with a quota of "
                         + ModelSchema.formatNumber(report.path("rate").asDouble()) + " requests/s (after "
                         + Math.round((double) (System.nanoTime() - startNanos) / 1e8) / 10.0 + " s)");
+    }
+
+    /** Returns the entry with the command's versions. */
+    abstract ModelPolicy.Builder applyVersions(VersionChange change);
+
+    /** Returns whether the command waits for a step of an ensemble even with {@code --no-wait}. */
+    boolean waitsForSteps() {
+        return false;
+    }
+
+    final void addNote(ObjectNode report, String note) {
+        report.withArrayProperty("notes").add(note);
+        printProgress(report.path("model").asString(), note);
+    }
+
+    /** Makes each model of {@code steps} that the pool has keep the versions that the ensemble of {@code report} names. */
+    final void registerEnsemble(AdminClient client, List<TritonConfig.VersionedStep> steps, ObjectNode report) {
+        String ensemble = report.path("model").asString();
+        for (TritonConfig.VersionedStep step : dryRun ? List.<TritonConfig.VersionedStep>of() : steps) {
+            String name = step.modelName();
+            try {
+                RolloutState rollout = RolloutState.fetchState(client, name);
+                if (!rollout.getStableDigest().isEmpty()
+                        && new ImportRecord(rollout.getImportRecord()).addEnsemble(ensemble)) {
+                    editExistingModel(client, name, "deploy " + ensemble, model -> {
+                        ImportRecord record = new ImportRecord(
+                                RolloutState.fetchState(client, name).getImportRecord());
+                        record.addEnsemble(ensemble);
+                        return model.toBuilder()
+                                .setImportRecord(record.formatText())
+                                .build();
+                    });
+                }
+            } catch (InvalidInputException | OperationFailedException e) {
+                addNote(
+                        report,
+                        "a deployment of '" + name + "' may unload its version " + step.version() + ": "
+                                + e.getMessage());
+            }
+        }
     }
 
     /** Returns the entry that this command has sent, also in a dry run, and otherwise the pool's; null if there is none. */
@@ -171,32 +226,67 @@ abstract class DeploymentCommand extends EditCommand {
                 .orElse(null);
     }
 
-    private String selectEnvironment(ArtifactStore store, Deployment deployment, ModelPolicy current) {
-        if (environment != null && Digests.isDigest(environment)) {
-            return Digests.parseDigest(environment);
+    private VersionChange.Source pushDeployment(
+            AdminClient client, ArtifactStore store, Deployment deployment, List<TritonConfig.VersionedStep> steps)
+            throws IOException {
+        String name = deployment.name();
+        String runtime = deployment.versions().getFirst().format().getRuntime();
+        ModelPolicy current = Objects.requireNonNullElseGet(findModel(client, name), () -> createModel(name));
+        String environmentOption = "";
+        String repositoryEnvironment = "";
+        String environmentDigest = "";
+        if (runtime.equals("python")) {
+            RolloutState rollout = RolloutState.fetchState(client, name);
+            String previous = new ImportRecord(rollout.getImportRecord()).getValue(ImportRecord.Key.ENVIRONMENT);
+            Path file = deployment.environment();
+            if (environment != null) {
+                environmentOption = Digests.isDigest(environment)
+                        ? Digests.parseDigest(environment)
+                        : pushEnvironment(store, Path.of(environment), name);
+                environmentDigest = environmentOption;
+                repositoryEnvironment = file == null
+                        ? ""
+                        : hashFile(file).manifest().getArtifact().getDigest();
+            } else if (file != null) {
+                repositoryEnvironment = pushEnvironment(store, file, name);
+                environmentDigest = repositoryEnvironment;
+            } else {
+                String inherited = Objects.requireNonNullElse(findEnvironment(current, rollout.getTargetDigest()), "");
+                // A Triton model that no longer names its environment does not inherit it.
+                boolean removed = deployment.maxBatchSize() != null && inherited.equals(previous);
+                environmentDigest = removed && deployment.externalEnvironment() == null ? "" : inherited;
+            }
         }
-        Path file = environment != null ? Path.of(environment) : deployment.environment();
-        if (file != null && Files.isDirectory(file)) {
+        deployment.checkEnvironment(environmentDigest);
+        List<PushedVersion> versions = new ArrayList<>();
+        for (Deployment.Version version : deployment.versions()) {
+            versions.add(pushVersion(store, version, environmentDigest, current));
+        }
+        return new VersionChange.Source(
+                runtime, versions, deployment.maxBatchSize(), repositoryEnvironment, environmentOption, steps);
+    }
+
+    private String pushEnvironment(ArtifactStore store, Path file, String name) {
+        if (Files.isDirectory(file)) {
             throw new InvalidInputException(
                     "--environment " + file + " is a directory; pack it with conda-pack or 'tar czf'");
         }
-        return file == null
-                ? Objects.requireNonNullElse(findEnvironment(current, current.getActiveDigest()), "")
-                : environmentDigestsByFile.computeIfAbsent(
-                        file, _ -> pushSource(store, hashFile(file), deployment.name(), "the environment"));
+        return environmentDigestsByFile.computeIfAbsent(
+                file, _ -> pushSource(store, hashFile(file), name, "the environment"));
     }
 
     private PushedVersion pushVersion(
             ArtifactStore store, Deployment.Version version, String environmentDigest, ModelPolicy current)
             throws IOException {
         UploadSource source = hashFile(version.file());
-        String approvedWith =
-                findEnvironment(current, source.manifest().getArtifact().getDigest());
+        String sourceDigest = source.manifest().getArtifact().getDigest();
+        String approvedWith = findEnvironment(current, sourceDigest);
         if (approvedWith != null && !approvedWith.equals(environmentDigest)) {
             // A digest is approved together with its environment, so a guarded rollout of another needs another digest.
             source = hashFile(workspace.repackWithEnvironment(version.file(), environmentDigest));
         }
         return new PushedVersion(
+                sourceDigest,
                 pushSource(store, source, current.getName(), version.format().getDescription()),
                 environmentDigest,
                 version.label());
@@ -234,39 +324,7 @@ abstract class DeploymentCommand extends EditCommand {
         }
     }
 
-    private static ModelPolicy.Builder applyVersions(
-            AdminClient client, ModelPolicy model, List<PushedVersion> versions) {
-        ModelPolicy.Builder edited =
-                model.toBuilder().setActiveDigest(versions.getFirst().digest());
-        for (PushedVersion version : versions) {
-            if (findEnvironment(edited.build(), version.digest()) == null) {
-                ApprovedArtifact.Builder approval = edited.addApprovedBuilder().setDigest(version.digest());
-                if (!version.environment().isEmpty()) {
-                    approval.getEnvironmentBuilder().setDigest(version.environment());
-                }
-            }
-            if (version.label() != null) {
-                edited.putVersionLabels(version.label(), version.digest());
-            } else if (!model.getVersionLabelsMap().containsValue(version.digest())) {
-                edited.putVersionLabels(Long.toString(selectNumber(client, edited.build())), version.digest());
-            }
-        }
-        return versions.size() > 1
-                ? edited.setCanaryDigest(versions.get(1).digest()).setCanaryPercent(0)
-                : edited;
-    }
-
-    /** Counts the revoked versions too, so that a request for one of their numbers does not get this version. */
-    private static long selectNumber(AdminClient client, ModelPolicy model) {
-        long highest = model.getVersionLabelsMap().keySet().stream()
-                .filter(label -> label.matches("\\d{1,18}"))
-                .mapToLong(Long::parseLong)
-                .max()
-                .orElse(0);
-        return Math.max(highest + 1, model.getApprovedCount() + countRevocations(client, model.getName()));
-    }
-
-    private ModelPolicy applySettings(ModelPolicy.Builder model, Deployment deployment) {
+    private ModelPolicy applySettings(ModelPolicy.Builder model) {
         if (rate != null) {
             model.setQuotaRate(rate);
         }
@@ -279,9 +337,7 @@ abstract class DeploymentCommand extends EditCommand {
         if (replicaCount != null) {
             model.setReserveReplicas(replicaCount);
         }
-        Integer maxBatchSize = deployment.maxBatchSize();
-        return applyOptions(maxBatchSize == null ? model : model.setMaxBatchSize(maxBatchSize))
-                .build();
+        return applyOptions(model).build();
     }
 
     /** Applies the options that only one command has. */

@@ -4,13 +4,17 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.artifact.ArtifactStore;
+import com.dinvale.modelpool.cli.admin.RolloutState;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -30,20 +34,48 @@ public final class ImportCommand extends DeploymentCommand {
     @Parameters(paramLabel = "DIRECTORY", description = "The repository, one of its models, or an archive of either.")
     Path path = Path.of("");
 
+    /** {@code steps} are those of an ensemble that name a version. */
+    private record RepositoryModel(
+            String name, Path directory, List<TritonConfig.VersionedStep> steps, ObjectNode report) {}
+
+    @Override
+    ModelPolicy.Builder applyVersions(VersionChange change) {
+        return change.importVersions(reapprove);
+    }
+
+    @Override
+    boolean waitsForSteps() {
+        return true;
+    }
+
     @Override
     protected void runCommand(AdminClient client) {
-        List<Path> models = listModels();
-        List<ObjectNode> reports;
-        try (ArtifactStore store = openStore()) {
-            reports = models.stream()
-                    .gather(Gatherers.mapConcurrent(CONCURRENT_MODELS, model -> importModel(client, store, model)))
-                    .toList();
+        Map<String, RepositoryModel> modelsByName = new LinkedHashMap<>();
+        for (Path directory : listModels()) {
+            String name = String.valueOf(directory.getFileName());
+            ObjectNode report = JsonNodeFactory.instance.objectNode().put("model", name);
+            modelsByName.put(name, new RepositoryModel(name, directory, readSteps(directory), report));
         }
-        for (int index = 0; index < models.size(); index++) {
-            if (!reports.get(index).has("error")) {
-                reportUnservedSteps(client, models.get(index), reports.get(index));
+        List<RepositoryModel> remaining = new ArrayList<>(modelsByName.values());
+        // The first pass covers the steps that the pool has already, and the last one the new ones.
+        remaining.forEach(model -> registerEnsemble(client, model.steps(), model.report()));
+        try (ArtifactStore store = openStore()) {
+            while (!remaining.isEmpty()) {
+                List<RepositoryModel> imported = selectIndependent(remaining).stream()
+                        .gather(Gatherers.mapConcurrent(
+                                CONCURRENT_MODELS, model -> importModel(client, store, model, modelsByName)))
+                        .toList();
+                remaining.removeAll(imported);
             }
         }
+        for (RepositoryModel model : modelsByName.values()) {
+            registerEnsemble(client, model.steps(), model.report());
+            if (!model.report().has("error")) {
+                reportUnservedSteps(client, model);
+            }
+        }
+        List<ObjectNode> reports =
+                modelsByName.values().stream().map(RepositoryModel::report).toList();
         List<String> failedNames = reports.stream()
                 .filter(report -> report.has("error"))
                 .map(report -> report.path("model").asString())
@@ -57,25 +89,60 @@ public final class ImportCommand extends DeploymentCommand {
         }
     }
 
-    /** Runs after all imports, because any of them may change the versions that a step's model serves. */
-    private void reportUnservedSteps(AdminClient client, Path directory, ObjectNode report) {
+    private static List<TritonConfig.VersionedStep> readSteps(Path directory) {
         try {
-            for (TritonConfig.VersionedStep step :
-                    TritonConfig.readConfig(directory).listVersionedSteps()) {
-                ModelPolicy model = findDeployedModel(client, step.modelName());
-                String digest =
-                        model == null ? null : model.getVersionLabelsMap().get(step.version());
-                if (model == null
-                        || !(model.getActiveDigest().equals(digest)
-                                || model.getCanaryDigest().equals(digest))) {
-                    String note = "a step names version " + step.version() + " of model '" + step.modelName()
-                            + "', which the pool does not serve, so the ensemble's requests will fail";
-                    report.withArrayProperty("notes").add(note);
-                    printProgress(report.path("model").asString(), note);
-                }
+            return TritonConfig.readConfig(directory).listVersionedSteps();
+        } catch (IOException | InvalidInputException e) {
+            // The import of that model reports the error.
+            return List.of();
+        }
+    }
+
+    /** Returns the {@code models} that name no version of another of them, or all if they form a cycle. */
+    private static List<RepositoryModel> selectIndependent(List<RepositoryModel> models) {
+        Set<String> names = models.stream().map(RepositoryModel::name).collect(Collectors.toSet());
+        List<RepositoryModel> independent = models.stream()
+                .filter(model -> model.steps().stream().noneMatch(step -> names.contains(step.modelName())))
+                .toList();
+        return independent.isEmpty() ? List.copyOf(models) : independent;
+    }
+
+    /** Runs after all imports, because any of them may change the versions that a step's model serves. */
+    private void reportUnservedSteps(AdminClient client, RepositoryModel ensemble) {
+        for (TritonConfig.VersionedStep step : ensemble.steps()) {
+            ModelPolicy model = findDeployedModel(client, step.modelName());
+            if (model == null || !isServed(model, model.getActiveDigest(), step.version())) {
+                addNote(
+                        ensemble.report(),
+                        describeStep(step) + ", which the pool does not serve, so the ensemble's requests will fail");
             }
-        } catch (IOException e) {
-            throw createReadError(e);
+        }
+    }
+
+    private static boolean isServed(ModelPolicy model, String servingDigest, String label) {
+        String digest = model.getVersionLabelsMap().get(label);
+        return servingDigest.equals(digest) || model.getCanaryDigest().equals(digest);
+    }
+
+    private static String describeStep(TritonConfig.VersionedStep step) {
+        return "a step names version " + step.version() + " of model '" + step.modelName() + "'";
+    }
+
+    /** Leaves an ensemble as it is if it names a version whose import has failed. */
+    private static void checkSteps(
+            AdminClient client, RepositoryModel ensemble, Map<String, RepositoryModel> modelsByName) {
+        for (TritonConfig.VersionedStep step : ensemble.steps()) {
+            RepositoryModel imported = modelsByName.get(step.modelName());
+            if (imported == null || !imported.report().has("error")) {
+                continue;
+            }
+            ModelPolicy model = findModel(client, step.modelName());
+            String stableDigest =
+                    RolloutState.fetchState(client, step.modelName()).getStableDigest();
+            if (model == null || !isServed(model, stableDigest, step.version())) {
+                throw new OperationFailedException(
+                        describeStep(step) + ", whose import has failed, so the ensemble has not changed");
+            }
         }
     }
 
@@ -108,13 +175,16 @@ public final class ImportCommand extends DeploymentCommand {
         }
     }
 
-    private ObjectNode importModel(AdminClient client, ArtifactStore store, Path directory) {
-        String name = String.valueOf(directory.getFileName());
-        ObjectNode report = JsonNodeFactory.instance.objectNode().put("model", name);
+    private RepositoryModel importModel(
+            AdminClient client, ArtifactStore store, RepositoryModel model, Map<String, RepositoryModel> modelsByName) {
+        String name = model.name();
+        ObjectNode report = model.report();
         try {
             try {
                 checkName(name);
-                deployModel(client, store, TritonModel.convertModel(name, directory, workspace), report);
+                Deployment deployment = TritonModel.convertModel(name, model.directory(), workspace);
+                checkSteps(client, model, modelsByName);
+                deployModel(client, store, deployment, model.steps(), report);
             } catch (IOException e) {
                 throw createReadError(e);
             }
@@ -122,6 +192,6 @@ public final class ImportCommand extends DeploymentCommand {
             report.put("error", e.getMessage());
             printProgress(name, "FAILED: " + e.getMessage());
         }
-        return report;
+        return model;
     }
 }

@@ -66,9 +66,13 @@ record ThreadMeasurement(NavigableMap<Integer, Double> millisByThreadCount, int 
         return selectThreads(millis);
     }
 
-    private static ObjectNode createCopy(JsonNode entry, int threadCount) {
+    static ObjectNode createCopy(JsonNode entry, int threadCount) {
         ObjectNode copy = ((ObjectNode) entry.deepCopy()).retain("runtime", "memory", "worker_selector");
         copy.putArray("approved_digests").add(entry.path("active_digest").asString(""));
+        // The key has one digest or a mapping, whose entries for other digests are ignored.
+        if (entry.has("environment")) {
+            copy.set("environment", entry.get("environment"));
+        }
         copy.putObject("quota").put("rate", COPY_RATE);
         return copy.put("threads", threadCount).put("max_replicas", 1).put("prefetch", false);
     }

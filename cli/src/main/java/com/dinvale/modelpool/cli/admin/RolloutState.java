@@ -1,0 +1,75 @@
+package com.dinvale.modelpool.cli.admin;
+
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.client.admin.AdminReply;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** The versions of one model, from the reply of {@code GET /v1/rollouts/NAME}. */
+public record RolloutState(JsonNode reply) {
+    /** For a model that the pool does not have, every digest is empty. */
+    public static RolloutState fetchState(AdminClient client, String name) {
+        AdminReply reply = client.sendRequest("GET", "/v1/rollouts/" + AdminCommand.encodeUriPart(name), null);
+        return new RolloutState(reply.status() == 404 ? MissingNode.getInstance() : reply.requireSuccess());
+    }
+
+    /** Returns the digest that serves if the rollout goes no further. */
+    public String getStableDigest() {
+        return reply.at("/stable_version/digest")
+                .asString(reply.path("active_digest").asString(""));
+    }
+
+    /** Returns the active digest, or the stable one if the rollout has halted. */
+    public String getTargetDigest() {
+        return isHalted() ? getStableDigest() : reply.path("active_digest").asString("");
+    }
+
+    /** Returns the highest number that is or has been a label of the model. */
+    public long getHighestNumber() {
+        return reply.path("highest_version_number").asLong(0);
+    }
+
+    public List<String> listProvenDigests() {
+        return reply.path("proven_versions")
+                .valueStream()
+                .map(version -> version.path("digest").asString())
+                .toList();
+    }
+
+    public String getImportRecord() {
+        return reply.path("import_record").asString("");
+    }
+
+    private boolean isHalted() {
+        return reply.path("halted").asBoolean(false);
+    }
+
+    /** Returns the definition of {@code digest} as the held canary or as a proven version, or null if it is neither. */
+    private @Nullable JsonNode findVersion(String digest) {
+        if (reply.at("/canary_version/digest").asString("").equals(digest)) {
+            return reply.path("canary_version");
+        }
+        return reply.path("proven_versions")
+                .valueStream()
+                .filter(version -> version.path("digest").asString().equals(digest))
+                .reduce((_, later) -> later)
+                .orElse(null);
+    }
+
+    /**
+     * Returns {@code model} with the active digest {@code digest}. A known version returns with its own settings. Any other gets
+     * those of the active version, or of the stable one if the active one has halted.
+     */
+    public ModelPolicy.Builder activateDigest(ModelPolicy model, String digest) {
+        if (digest.equals(model.getActiveDigest())) {
+            return model.toBuilder();
+        }
+        JsonNode known = findVersion(digest);
+        JsonNode version = known == null && isHalted() ? reply.path("stable_version") : known;
+        return (version == null ? model : RolloutCommand.activateVersion(model, version))
+                .toBuilder().setActiveDigest(digest);
+    }
+}
