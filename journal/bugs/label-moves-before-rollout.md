@@ -20,7 +20,8 @@ could answer such a request, the label names the former digest instead, and the 
 Revoking the halted digest dropped the label; it now returns to the former digest if that becomes the active one. Beside a held canary, the label stayed on
 the former digest while that lost its replicas.
 
-**Open.** Beside a held canary above 0%, the candidate gets no request with the label during its canary stage. If every client names the label, it passes that stage like an idle model.
-A label also remembers only one former digest, so it gets `NO_CAPACITY` after a return by two versions.
+Two faults remained after that. Beside a held canary above 0%, the label named the former digest during the canary stage, so the candidate was promoted untested.
+Such requests now follow the rollout too, and the gateway leaves them out of the held canary's share. And a label remembered one former digest, so it got
+`NO_CAPACITY` after a return by two versions. It now remembers eight, in `earlier_digests_by_label`.
 
-**Test.** `LabelRolloutTest`, whose `failingVersionFailsNoRequestBesideAHeldCanary` is expected to fail.
+**Test.** `LabelRolloutTest` and `VersionPropertyTest`.
