@@ -24,7 +24,7 @@ final class BatchRunner {
         classifier = archive == null
                 ? Classifier.WITHOUT_LABELS
                 : Classifier.readLabels(
-                        archive.getDirectory(), model.getSignature().listOutputNames());
+                        archive.findLabelsParent(), model.getSignature().listOutputNames());
         this.model = model;
         this.archive = archive;
         joiner = new BatchJoiner(model);

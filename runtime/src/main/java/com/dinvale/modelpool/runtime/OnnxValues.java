@@ -42,9 +42,19 @@ final class OnnxValues implements AutoCloseable {
         if (input.getDataType() == DataType.BYTES) {
             OnnxStrings.fillInput(value, input);
         } else {
-            viewContents(value, input.getByteCount()).put(input.getData());
+            ByteBuffer contents = viewContents(value, input.getByteCount()).put(input.getData());
+            if (input.getDataType() == DataType.BOOL) {
+                normalizeBooleans(contents);
+            }
         }
         return value;
+    }
+
+    /** Raw contents may have any nonzero byte for true, but kernels assume 1. */
+    private static void normalizeBooleans(ByteBuffer contents) {
+        for (int index = 0; index < contents.limit(); index++) {
+            contents.put(index, (byte) (contents.get(index) == 0 ? 0 : 1));
+        }
     }
 
     /** Takes ownership of the values in {@code results}. */

@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.format.ByteSource;
 import com.dinvale.modelpool.api.format.DetectedModel;
 import com.dinvale.modelpool.api.format.FileType;
 import com.dinvale.modelpool.api.format.FormatDetector;
+import com.dinvale.modelpool.api.format.ModelFormat;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +41,9 @@ public final class UnpackedArchive {
 
     /** The hashes of the extracted files and links minus those of the pinned ones, because their paths might not fit the heap. */
     private long uncheckedHashSum;
+
+    /** The directory of the file that {@link #findModel} has found. */
+    private @Nullable Path modelDirectory;
 
     /** The disk has no space for the files. */
     static final class DiskFullException extends IOException {
@@ -174,7 +178,22 @@ public final class UnpackedArchive {
 
     /** Returns the archive's one model for {@code runtime}. Its name is relative to {@link #getDirectory}. */
     DetectedModel findModel(String runtime) throws IOException {
-        return FormatDetector.inspectDirectory(directory, type.getDescription()).selectModel(runtime);
+        DetectedModel model = FormatDetector.inspectDirectory(directory, type.getDescription())
+                .selectModel(runtime);
+        modelDirectory = directory.resolve(model.name()).getParent();
+        return model;
+    }
+
+    /** Returns the directory nearest to the model's file, from its own up to the top, that has a directory of labels. */
+    Path findLabelsParent() {
+        for (Path parent = modelDirectory;
+                parent != null && parent.startsWith(directory);
+                parent = parent.getParent()) {
+            if (Files.isDirectory(parent.resolve(ModelFormat.LABEL_DIRECTORY))) {
+                return parent;
+            }
+        }
+        return directory;
     }
 
     /** Returns the file that defines the archive's one model for {@code runtime}. */

@@ -178,6 +178,18 @@ final class OnnxModels {
                         12, encode(1, "copies", 2, texts)));
     }
 
+    /** The model negates the BOOL input {@code x}. */
+    static Path writeNot(Path file) throws IOException {
+        ByteString booleans = encode(1, encode(1, BOOL));
+        return writeModel(
+                file,
+                encode(
+                        1, encode(1, "x", 2, "y", 4, "Not"),
+                        2, "not",
+                        11, encode(1, "x", 2, booleans),
+                        12, encode(1, "y", 2, booleans)));
+    }
+
     private static Path writeModel(Path file, ByteString graph) throws IOException {
         return Files.write(file, encode(1, 9, 7, graph, 8, encode(2, 17)).toByteArray());
     }

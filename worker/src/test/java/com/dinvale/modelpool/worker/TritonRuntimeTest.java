@@ -182,6 +182,24 @@ class TritonRuntimeTest extends ProgramFixture {
     }
 
     @Test
+    void nestedOnnxModelHasItsLabelsAndTakesAnyNonzeroByteAsTrue() throws IOException {
+        worker.loadModel(createModel(
+                        "top/1/model.onnx",
+                        OnnxModels.writeNot(directory.resolve("model.onnx")),
+                        "top/labels/y.txt",
+                        "a\nb")
+                .setRuntime("onnx"));
+        Tensor mask = new Tensor("x", DataType.BOOL, new long[] {2}, ByteBuffer.wrap(new byte[] {-1, 0}));
+        byte[] parameters = ParameterRecords.encodeParameters(
+                List.of(new Parameter(Parameter.Scope.OUTPUT, "y", Parameter.CLASSIFICATION, 1L)));
+
+        assertThat(worker.sendRequest("model", mask).join().requireOutput().getData())
+                .isEqualTo(ByteBuffer.wrap(new byte[] {0, 1}));
+        assertThat(readText(worker.sendRequest("model", WorkerFixture.TIMEOUT, parameters, mask)))
+                .isEqualTo("1:1:b");
+    }
+
+    @Test
     void onnxModelHasTheShapesOfItsReshapes() throws IOException {
         worker.loadModel(createModel(
                         "model.onnx",
