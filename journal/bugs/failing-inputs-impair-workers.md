@@ -6,6 +6,6 @@
 
 **Cause.** A replica without ejections counted as working, although it had had no request.
 
-**Fix.** No replica counts as working while more than three quarters of the model's requests end in fallbacks.
+**Fix.** No replica counts as working while most of the model's requests end in fallbacks. A first attempt required three quarters, and failed on real processes: at such a rate, the one request without a reply is more than a quarter.
 
 **Test.** `ImpairedWorkerTest.occasionalRequestsThatFailEverywhereImpairNoWorker`.

@@ -351,8 +351,15 @@ class ImpairedWorkerTest {
 
     @Test
     void occasionalRequestsThatFailEverywhereImpairNoWorker() {
-        startPool(2, 5);
+        startPool(1, 1);
+        operator.applyPool(List.of(operator.createModel("rare", 100, 50)
+                .setReserveReplicas(5)
+                .setStandbyReplicas(0)
+                .build()));
+        world.time.advanceBy(10 * SECOND);
         world.workers.forEach(worker -> worker.failing = true);
+        world.time.scheduleRepeating(
+                650 * MILLISECOND, () -> world.gateways.getFirst().sendRequest("rare"));
         world.time.advanceBy(30 * SECOND);
 
         assertThat(listImpairments()).isEmpty();

@@ -7,12 +7,14 @@ import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,8 @@ public final class SlotScheduler<P> {
     private final Map<String, List<SlotReplica<P>>> replicasByModel = new HashMap<>();
     /** The replicas whose state may change with time, oldest first. Thousands of others may be idle, and cost nothing. */
     private final List<SlotReplica<P>> replicas = new ArrayList<>();
+    /** Those that began to drain while they were idle. They stay out of {@link #replicas}, which every event scans. */
+    private final Queue<SlotReplica<P>> drainedIdleReplicas = new ArrayDeque<>();
     /** For each priority, the slot time that has expired in all. An idle replica discards its part when it returns. */
     private final long[] expiredNanosByRank = new long[SlotOrder.PRIORITY_COUNT];
 
@@ -199,7 +203,11 @@ public final class SlotScheduler<P> {
     public void drainReplica(SlotReplica<P> replica) {
         replica.accepting = false;
         replica.draining = true;
-        setReserve(replica, 0, 0);
+        if (replica.active || replica.getExclusiveSlotCount() > 0) {
+            setReserve(replica, 0, 0);
+        } else {
+            drainedIdleReplicas.add(replica);
+        }
     }
 
     /** Refuses the replica's attempts, and stops those that have started. */
@@ -225,6 +233,9 @@ public final class SlotScheduler<P> {
 
     /** Must follow every series of changes to replicas or reserves. Starts what can start, and reports drained replicas. */
     public void applyChanges() {
+        while (!drainedIdleReplicas.isEmpty()) {
+            reportIfDrained(drainedIdleReplicas.remove());
+        }
         for (SlotReplica<P> replica : replicas) {
             if (table.countUsableSlots(replica) == 0) {
                 refuseWaiting(replica);
@@ -243,12 +254,19 @@ public final class SlotScheduler<P> {
     }
 
     private void checkDrained(SlotReplica<P> replica) {
-        if (replica.draining && !replica.hasPendingAttempts()) {
-            replica.draining = false;
-            replica.onDrained.run();
+        if (reportIfDrained(replica)) {
             // Removing the replica frees the slots of its cancelled attempts.
             assignSlots();
         }
+    }
+
+    private boolean reportIfDrained(SlotReplica<P> replica) {
+        boolean drained = replica.draining && !replica.hasPendingAttempts();
+        if (drained) {
+            replica.draining = false;
+            replica.onDrained.run();
+        }
+        return drained;
     }
 
     @Nullable

@@ -34,12 +34,11 @@ final class FailingModels {
         countsByModel.values().removeIf(counts -> nowNanos - counts.lastFallbackNanos > THRESHOLDS.evidenceNanos());
     }
 
-    /** Returns whether nearly all recent requests of the model have ended in a fallback, so that none of its replicas is known to work. */
+    /** Returns whether most recent requests of the model have ended in a fallback. The last one may have no reply yet. */
     boolean lacksResults(String name, long nowNanos) {
         Counts counts = countsByModel.get(name);
         return counts != null
-                && counts.fallbacks.getRate(nowNanos)
-                        > THRESHOLDS.totalFailureShare() * counts.offered.getRate(nowNanos);
+                && 2 * counts.fallbacks.getRate(nowNanos) > counts.offered.getRate(nowNanos) - 1 / WINDOW_SECONDS;
     }
 
     /** A single fallback does not count. */

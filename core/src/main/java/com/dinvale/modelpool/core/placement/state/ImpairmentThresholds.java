@@ -20,7 +20,6 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SEC
  * @param loadTimeoutFactor it is overdue after this multiple of the time that other replicas have needed meanwhile
  * @param minFetchBytesPerSecond without other replicas, it is overdue if its fetch is slower than this
  * @param failureShare a model fails while this part of its requests ends in a fallback
- * @param totalFailureShare above this part, none of its replicas counts as working
  */
 record ImpairmentThresholds(
         long impairedScoreNanos,
@@ -36,8 +35,7 @@ record ImpairmentThresholds(
         long minLoadTimeoutNanos,
         int loadTimeoutFactor,
         long minFetchBytesPerSecond,
-        double failureShare,
-        double totalFailureShare) {
+        double failureShare) {
     static final ImpairmentThresholds THRESHOLDS = new ImpairmentThresholds(
             /* impairedScoreNanos= */ 1750 * MILLISECOND,
             /* healthyScoreNanos= */ 400 * MILLISECOND,
@@ -52,6 +50,5 @@ record ImpairmentThresholds(
             /* minLoadTimeoutNanos= */ 5 * SECOND,
             /* loadTimeoutFactor= */ 3,
             /* minFetchBytesPerSecond= */ 10_000_000,
-            /* failureShare= */ 0.05,
-            /* totalFailureShare= */ 0.75);
+            /* failureShare= */ 0.05);
 }
