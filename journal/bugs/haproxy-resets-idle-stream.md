@@ -8,6 +8,6 @@
 
 **Fix.** Streams get the 15 minutes of an idle connection.
 
-**Test.** None in the repository, whose tests run no HAProxy. The check that found it was repeated.
+**Test.** `HaproxyTest.silentStreamOutlastsTheTimeoutOfARequest`.
 
 **Cost.** HAProxy ends the stream of a paused gateway only after those 15 minutes.

@@ -175,9 +175,9 @@ final class RelayedCall implements ReplyListener {
         if (!uploading) {
             return;
         }
-        BodyBuffer received = body != null ? body : new BodyBuffer(caller.context.budget(), critical);
-        body = null;
-        endUpload();
+        // If the head cannot be read, the end of the connection releases the body.
+        body = body != null ? body : new BodyBuffer(caller.context.budget(), critical);
+        BodyBuffer received = body;
         if (headers.grpcInference && received.numComponents() > 1) {
             head.readGrpc(received, headers.encoding);
         } else if (!headers.grpc && !head.modelName.isEmpty() && headers.hasJsonPart()) {
@@ -186,10 +186,11 @@ final class RelayedCall implements ReplyListener {
         if (!head.modelName.equals(chargedModel)) {
             selectShard();
             if (!reserveHeap()) {
-                received.release();
                 return;
             }
         }
+        body = null;
+        endUpload();
         long timeoutNanos = Math.min(headers.timeoutNanos, head.timeoutNanos);
         GatewayRequest request = new GatewayRequest(
                 head.modelName,

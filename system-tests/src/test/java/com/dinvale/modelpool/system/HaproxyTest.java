@@ -119,6 +119,10 @@ class HaproxyTest {
 
     /** An empty {@code grpcTimeout} omits that header. */
     private String sendRequest(String socketName, String contentType, String grpcTimeout, String body) {
+        return sendRequest(socketName, "/v2/models/model/infer", contentType, grpcTimeout, body);
+    }
+
+    private String sendRequest(String socketName, String path, String contentType, String grpcTimeout, String body) {
         return CommandResult.runCommand(List.of(
                         "curl",
                         "--silent",
@@ -136,7 +140,7 @@ class HaproxyTest {
                         "grpc-timeout:" + grpcTimeout,
                         "--data",
                         body,
-                        "http://localhost/v2/models/model/infer"))
+                        "http://localhost" + path))
                 .output();
     }
 
@@ -219,6 +223,28 @@ class HaproxyTest {
         try (Socket connection = gateway.accept()) {
             sendSettings(connection);
             assertThat(reply.join()).startsWith("HTTP/2 200").contains("modelpool-outcome: fallback", "grpc-status: 4");
+        }
+    }
+
+    @Test
+    void silentStreamOutlastsTheTimeoutOfARequest() throws IOException {
+        startHaproxy("500ms");
+        var streamReply = CompletableFuture.supplyAsync(
+                () -> sendRequest(
+                        "8001", "/inference.GRPCInferenceService/ModelStreamInfer", "application/grpc", "", BODY),
+                Thread::startVirtualThread);
+        try (Socket stream = gateway.accept()) {
+            sendSettings(stream);
+            readRequest(stream);
+            var laterReply = CompletableFuture.supplyAsync(
+                    () -> sendRequest("8001", "application/grpc"), Thread::startVirtualThread);
+            try (Socket later = gateway.accept()) {
+                sendSettings(later);
+                assertThat(laterReply.join()).contains("modelpool-outcome: fallback");
+            }
+            // Status 200 ends stream 1.
+            stream.getOutputStream().write(new byte[] {0, 0, 1, Http2FrameTypes.HEADERS, 5, 0, 0, 0, 1, (byte) 0x88});
+            assertThat(streamReply.join()).startsWith("HTTP/2 200").doesNotContain("fallback");
         }
     }
 

@@ -238,13 +238,13 @@ final class ModelRoute<P> {
                 || (policy.hasMaxReplicas() && policy.getMaxReplicas() == 0)
                 || (!digest.isEmpty() && model.getRoles().findLoadRefusalReason(digest) != null)) {
             onEnded.accept(null);
-            return Router.NO_WAIT;
+            return () -> {};
         }
         statistics.markActive();
         announceIfCold();
         if (block != null) {
             onEnded.accept(createSignatureRefusal(block));
-            return Router.NO_WAIT;
+            return () -> {};
         }
         return signatureWaits.addWait(
                 digest,

@@ -143,6 +143,12 @@ final class WorkerLinks implements AutoCloseable {
         /** The worker has sent a message on the open link. */
         private boolean answering;
 
+        /** Only a worker's first link is progress, because one that keeps closing would otherwise keep the gateway unready. */
+        private boolean everOpened;
+
+        /** Whether another worker answered on the last link. */
+        private boolean misidentified;
+
         private long lostNanos = loop.getNanos();
 
         WorkerLink(WorkerAddress worker) {
@@ -154,7 +160,7 @@ final class WorkerLinks implements AutoCloseable {
                     DispatchChannel.PROTOCOL,
                     Address.parseAddress(address),
                     this,
-                    WorkerLinks.this::limitBackoff);
+                    nanos -> limitBackoff(misidentified ? Long.MAX_VALUE : nanos));
         }
 
         /** An open link stays: a worker that only the leader has lost still serves, and needs the policy relayed. */
@@ -168,7 +174,11 @@ final class WorkerLinks implements AutoCloseable {
 
         @Override
         public void onOpened(Link<GatewayMessage> link) {
-            progressNanos = loop.getNanos();
+            if (!everOpened) {
+                everOpened = true;
+                progressNanos = loop.getNanos();
+            }
+            misidentified = false;
             channel = new DispatchChannel(
                     channelContext, Address.parseAddress(address), link, this::forwardMessage, this::forwardLoss);
             connection = router.connectWorker(workerId, channel);
@@ -191,6 +201,7 @@ final class WorkerLinks implements AutoCloseable {
         /** A name that is not yet up to date can lead to the worker that has inherited its old address. */
         private void checkIdentity(String reportedId) {
             if (!reportedId.isEmpty() && !reportedId.equals(workerId)) {
+                misidentified = true;
                 throw new CorruptedFrameException(
                         "worker '" + reportedId + "' answers at " + address + "; expected '" + workerId + "'");
             }

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.RequestTrace;
+import com.dinvale.modelpool.gateway.frontend.MetadataLimit.Kind;
 import com.dinvale.modelpool.transport.http.Http2Exchange;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;

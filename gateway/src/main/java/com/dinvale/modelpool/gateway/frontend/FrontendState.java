@@ -85,7 +85,7 @@ final class FrontendState {
     /** The backend's readiness at the last sweep. */
     volatile boolean readyAtSweep;
 
-    private final Map<MetadataCall.Kind, MetadataCall.Limit> metadataLimits = new EnumMap<>(MetadataCall.Kind.class);
+    private final Map<MetadataLimit.Kind, MetadataLimit> metadataLimits = new EnumMap<>(MetadataLimit.Kind.class);
 
     private final IoLoops ioLoops;
     private final Map<NodeLoop, ConnectionLoop> loops = new ConcurrentHashMap<>();
@@ -103,14 +103,13 @@ final class FrontendState {
         codecThreads = new CodecThreads(ioLoops.getBulkLoops().size());
         routingLoop = new ConnectionLoop(transport.getLoop(), transport.getLoop(), keyMode, throttleCount);
         loops.put(transport.getLoop(), routingLoop);
-        for (MetadataCall.Kind kind : MetadataCall.Kind.values()) {
+        for (MetadataLimit.Kind kind : MetadataLimit.Kind.values()) {
             metadataLimits.put(
-                    kind,
-                    new MetadataCall.Limit(new KeyPermits(kind.maxCallCount), new QueryQueue(transport.getLoop())));
+                    kind, new MetadataLimit(new KeyPermits(kind.maxCallCount), new QueryQueue(transport.getLoop())));
         }
     }
 
-    MetadataCall.Limit getMetadataLimit(MetadataCall.Kind kind) {
+    MetadataLimit getMetadataLimit(MetadataLimit.Kind kind) {
         return Objects.requireNonNull(metadataLimits.get(kind));
     }
 

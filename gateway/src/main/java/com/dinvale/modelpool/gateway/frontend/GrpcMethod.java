@@ -63,12 +63,12 @@ enum GrpcMethod {
         };
     }
 
-    MetadataCall.Kind getKind() {
+    MetadataLimit.Kind getKind() {
         return switch (this) {
-            case SERVER_LIVE, SERVER_READY, HEALTH_CHECK, HEALTH_WATCH -> MetadataCall.Kind.HEALTH;
-            case MODEL_STATISTICS, REPOSITORY_INDEX -> MetadataCall.Kind.LISTING;
+            case SERVER_LIVE, SERVER_READY, HEALTH_CHECK, HEALTH_WATCH -> MetadataLimit.Kind.HEALTH;
+            case MODEL_STATISTICS, REPOSITORY_INDEX -> MetadataLimit.Kind.LISTING;
             case SERVER_METADATA, MODEL_READY, MODEL_METADATA, MODEL_CONFIG, REPOSITORY_CONTROL, REFLECTION ->
-                MetadataCall.Kind.DESCRIPTION;
+                MetadataLimit.Kind.DESCRIPTION;
         };
     }
 

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.gateway.frontend.MetadataLimit.Kind;
 import com.dinvale.modelpool.transport.http.RequestListener;
 import com.dinvale.modelpool.transport.http.ServerExchange;
 import io.netty.buffer.ByteBuf;
@@ -20,25 +21,6 @@ import org.jspecify.annotations.Nullable;
 abstract class MetadataCall implements RequestListener {
     /** A connection may have this many calls without a permit, so that a flood refuses no health check of another client. */
     static final int GUARANTEED_CALLS = 2;
-
-    /** Each kind has its own permits and queue, so that a flood of one does not delay another. */
-    enum Kind {
-        /** Needs no key. */
-        HEALTH(4096),
-        /** Describes the server or one model. */
-        DESCRIPTION(8192),
-        /** May describe hundreds of models. */
-        LISTING(1024);
-
-        final int maxCallCount;
-
-        Kind(int maxCallCount) {
-            this.maxCallCount = maxCallCount;
-        }
-    }
-
-    /** What the calls of one {@link Kind} share. */
-    record Limit(KeyPermits permits, QueryQueue queries) {}
 
     final ClientConnection client;
     final @Nullable String clientKey;

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -47,7 +48,7 @@ final class QueryQueue {
     private final NodeLoop loop;
 
     /** The connection whose turn is next comes first. */
-    private final SequencedMap<ClientConnection, SequencedSet<Query<?>>> waitingQueries = new LinkedHashMap<>();
+    private final SequencedMap<Executor, SequencedSet<Query<?>>> waitingQueries = new LinkedHashMap<>();
 
     private boolean sliceScheduled;
 
@@ -55,7 +56,7 @@ final class QueryQueue {
     private long pauseEndNanos;
 
     final class Query<T> {
-        private final ClientConnection client;
+        private final Executor client;
         private final Source<T> source;
         private final BiConsumer<Query<T>, T> consumer;
         private final Consumer<Throwable> errorHandler;
@@ -64,10 +65,7 @@ final class QueryQueue {
         private Runnable cancelWait = Router.NO_WAIT;
 
         private Query(
-                ClientConnection client,
-                Source<T> source,
-                BiConsumer<Query<T>, T> consumer,
-                Consumer<Throwable> errorHandler) {
+                Executor client, Source<T> source, BiConsumer<Query<T>, T> consumer, Consumer<Throwable> errorHandler) {
             this.client = client;
             this.source = source;
             this.consumer = consumer;
@@ -96,12 +94,9 @@ final class QueryQueue {
         pauseEndNanos = loop.getNanos();
     }
 
-    /** Either {@code consumer} or {@code errorHandler} runs later, on the loop of {@code client}. */
+    /** Either {@code consumer} or {@code errorHandler} runs later, through {@code client}, which stands for one connection. */
     synchronized <T> Query<T> submitQuery(
-            ClientConnection client,
-            Source<T> source,
-            BiConsumer<Query<T>, T> consumer,
-            Consumer<Throwable> errorHandler) {
+            Executor client, Source<T> source, BiConsumer<Query<T>, T> consumer, Consumer<Throwable> errorHandler) {
         Query<T> query = new Query<>(client, source, consumer, errorHandler);
         waitingQueries.computeIfAbsent(client, _ -> new LinkedHashSet<>()).add(query);
         if (!sliceScheduled) {
@@ -123,7 +118,7 @@ final class QueryQueue {
 
     /** Returns null if no query waits; the next one then schedules a slice. */
     private synchronized @Nullable Query<?> takeQuery() {
-        Map.Entry<ClientConnection, SequencedSet<Query<?>>> turn = waitingQueries.pollFirstEntry();
+        Map.Entry<Executor, SequencedSet<Query<?>>> turn = waitingQueries.pollFirstEntry();
         if (turn == null) {
             sliceScheduled = false;
             return null;

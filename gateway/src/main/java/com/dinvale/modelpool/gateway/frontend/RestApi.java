@@ -6,7 +6,7 @@ import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.api.proto.inference.ModelStatisticsResponse;
 import com.dinvale.modelpool.api.proto.inference.RepositoryIndexResponse;
 import com.dinvale.modelpool.core.routing.Router;
-import com.dinvale.modelpool.gateway.frontend.MetadataCall.Kind;
+import com.dinvale.modelpool.gateway.frontend.MetadataLimit.Kind;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
 import com.dinvale.modelpool.transport.TlsCredentials;

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.gateway.frontend.MetadataLimit.Kind;
 import com.dinvale.modelpool.transport.http.Http1ServerConnection;
 import com.dinvale.modelpool.transport.http.Http2Exchange;
 import com.dinvale.modelpool.transport.http.ServerExchange;

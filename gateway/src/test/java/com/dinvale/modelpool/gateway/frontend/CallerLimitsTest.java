@@ -131,9 +131,10 @@ class CallerLimitsTest {
     @Test
     void everyRouteRefusesACallerBeyondItsShareAndServesAnother() throws IOException {
         assertThat(listPaths()).map(GrpcMethod::findByPath).contains(GrpcMethod.values());
-        for (MetadataCall.Kind kind : MetadataCall.Kind.values()) {
+        for (MetadataLimit.Kind kind : MetadataLimit.Kind.values()) {
             takeWholeShare(
-                    fixture.state.getMetadataLimit(kind).permits(), kind == MetadataCall.Kind.HEALTH ? "" : "flooding");
+                    fixture.state.getMetadataLimit(kind).permits(),
+                    kind == MetadataLimit.Kind.HEALTH ? "" : "flooding");
         }
         takeWholeShare(fixture.state.streamPermits, "flooding");
         takeWholeBuffer("hold");

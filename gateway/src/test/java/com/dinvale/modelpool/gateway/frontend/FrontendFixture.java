@@ -213,7 +213,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
 
     int countPermits() {
         return state.streamPermits.getHeldCount()
-                + Arrays.stream(MetadataCall.Kind.values())
+                + Arrays.stream(MetadataLimit.Kind.values())
                         .mapToInt(kind -> state.getMetadataLimit(kind).permits().getHeldCount())
                         .sum();
     }
