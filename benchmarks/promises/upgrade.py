@@ -102,7 +102,7 @@ def check_old_backup(cluster: Cluster) -> None:
     backup = cluster.directory / "backup.json"
     stored_data = read_stored_data(cluster)
     expected_models = json.loads((cluster.directory / "backup-models.json").read_text())
-    cluster.run_modelpool("snapshot", "restore", backup, "--reapprove")
+    cluster.run_modelpool("snapshot", "restore", backup, "--reapprove", "--prune")
     cluster.expect_equal("models after the restore", cluster.read_models(), expected_models)
     # Not change_pool: the restore has lowered the marker, which a recorded read would report as stale.
     changed_pool = json.dumps(

@@ -74,7 +74,7 @@ public final class ModelSchema {
     public static final int MAX_BATCH_SIZE = 1024;
     public static final int MAX_THREADS = 256;
 
-    private static final int MAX_DIGESTS = 256;
+    public static final int MAX_DIGESTS = 256;
     private static final int MAX_COUNT = 1_000_000;
     private static final int MAX_RATE = 1_000_000_000;
     private static final long MAX_MEMORY_BYTES = 16L << 40;

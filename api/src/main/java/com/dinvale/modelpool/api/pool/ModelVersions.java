@@ -106,9 +106,11 @@ public final class ModelVersions {
 
     /** Gives {@code next}, which replaces {@code before}, the former digests of its labels and its retired number. */
     public static void deriveLabelHistory(ModelPolicy before, ModelPolicy.Builder next) {
-        // Only a model from a backup has entries of its own.
-        if (next.getFormerDigestsByLabelCount() == 0) {
-            ModelPolicy after = next.build();
+        // Only a model from a backup has entries of its own. They count only if its rollout record does.
+        if (next.getFormerDigestsByLabelCount() == 0
+                || (next.getRollout().getActive().getStage() != VersionProgress.Stage.HALTED
+                        && ModelSchema.listDigests(next.build()).contains(getSettledDigest(before)))) {
+            ModelPolicy after = next.clearFormerDigestsByLabel().build();
             next.clearEarlierDigestsByLabel().putAllVersionLabels(findReturningLabels(before, after));
             Map.copyOf(next.getVersionLabelsMap()).forEach((label, digest) -> {
                 List<String> formerDigests = deriveFormerDigests(before, after, label, digest);

@@ -65,7 +65,9 @@ public final class SnapshotCommand {
                 description = "With --force: the lowest epoch to use, if nodes have seen a later one than the backup.")
         long epoch;
 
-        @Option(names = "--prune", description = "Remove the models that the backup lacks (implied by --force).")
+        @Option(
+                names = "--prune",
+                description = "Remove the models and the serving digests that the backup lacks (implied by --force).")
         boolean prune;
 
         @Option(names = "--reapprove", description = "Allow digests that were revoked after the backup.")

@@ -2,11 +2,16 @@ package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.policy.BackupMerge;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Base64;
 import java.util.LinkedHashMap;
@@ -56,6 +61,34 @@ record Backup(long epoch, ReplicatedState state) {
         new PoolChange(models, OptionalLong.empty(), true, reapprove)
                 .checkPreconditions(current.policy(), BackupMerge.listRevocations(current, state));
         return models;
+    }
+
+    /** Keeps the digests that serve approved, so that a restore without {@code prune} replaces them without an outage. */
+    static PoolChange retainServingDigests(PoolChange change, ReplicatedState current) {
+        return change.backup() == null || change.prune()
+                ? change
+                : change.withModels(change.models().stream()
+                        .map(model -> retainServingDigests(model, current.migratedPolicy()))
+                        .toList());
+    }
+
+    private static ModelPolicy retainServingDigests(ModelPolicy model, PolicySnapshot current) {
+        ModelPolicy before = current.findModel(model.getName());
+        if (before == null || model.getActiveDigest().isEmpty()) {
+            return model;
+        }
+        List<String> servingDigests = RolloutRecords.listServing(RolloutRecords.getRecord(before)).stream()
+                .map(ReplicaVersion::getDigest)
+                .toList();
+        List<String> restoredDigests = ModelSchema.listDigests(model);
+        List<ApprovedArtifact> retained = before.getApprovedList().stream()
+                .filter(artifact -> servingDigests.contains(artifact.getDigest())
+                        && !restoredDigests.contains(artifact.getDigest()))
+                .limit(Math.max(0, ModelSchema.MAX_DIGESTS - restoredDigests.size()))
+                .toList();
+        return retained.isEmpty()
+                ? model
+                : model.toBuilder().addAllApproved(retained).build();
     }
 
     private static String computeChecksum(byte[] bytes) {

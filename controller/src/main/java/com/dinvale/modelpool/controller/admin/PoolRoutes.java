@@ -428,8 +428,9 @@ public final class PoolRoutes {
         return writer.commitChange(request.author(), selectMode(change), state -> {
                     PolicySnapshot current = state.policy();
                     change.checkPreconditions(state);
+                    PoolChange decided = Backup.retainServingDigests(change, state);
                     PolicySnapshot next =
-                            change.applyModels(current, lookup.collectArtifacts(change, current, clock.getAsLong()));
+                            decided.applyModels(current, lookup.collectArtifacts(decided, current, clock.getAsLong()));
                     if (submission.revokedLabel() != null) {
                         LabelRevocations.checkUnambiguous(
                                 current,

@@ -3,10 +3,17 @@ package com.dinvale.modelpool.controller.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dinvale.modelpool.api.pool.ModelVersions;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.TokenScope;
+import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import com.dinvale.modelpool.controller.admin.InMemoryLeader.Reply;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.rollout.RecordChanges;
+import com.dinvale.modelpool.core.rollout.RolloutProposal;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
@@ -354,6 +362,56 @@ class StoredObjectsTest {
         deployVersion("#1, #3", "#3");
 
         assertStatus(revokeLabel("#1"), confirmed ? 200 : 409);
+    }
+
+    /** Commits the progress that the leader would record. */
+    private void setStage(Stage stage) {
+        ModelPolicy model = leader.getState().policy().findModel("app");
+        RolloutRecord.Builder record = RolloutRecords.getRecord(model).toBuilder();
+        record.getActiveBuilder().setStage(stage);
+        if (stage == Stage.COMPLETE) {
+            RecordChanges.addProven(record.clearStable().clearOutgoing(), model, false);
+        }
+        leader.commitChange(
+                        Author.SYSTEM,
+                        state -> state.createProgressCommand(List.of(new RolloutProposal(model, record.build()))))
+                .join();
+    }
+
+    private void completeVersion(String digests, String activeDigest) {
+        deployVersion(digests, activeDigest);
+        setStage(Stage.COMPLETE);
+    }
+
+    private ModelPolicy restoreApp(String query, String backup) {
+        assertStatus(leader.sendRequest("PUT", "/v1/snapshot" + query, "", backup), 200);
+        return leader.getState().policy().findModel("app");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 3", "?prune, 1"})
+    void restoreChecksAnUnprovenVersionBesideOneThatServes(String query, String expectedStableDigit) {
+        deployVersion("#1", "#1");
+        deployVersion("#1, #2", "#2");
+        String backup = leader.saveBackup();
+        setStage(Stage.HALTED);
+        completeVersion("#1, #2, #3", "#3");
+
+        RolloutRecord record = restoreApp(query, backup).getRollout();
+
+        assertThat(record.getActive().getStage()).isEqualTo(Stage.UNCHECKED);
+        assertThat(record.getStable().getDigest()).isEqualTo("sha256:" + expectedStableDigit.repeat(64));
+    }
+
+    @Test
+    void labelFollowsTheRolloutOfARestoredVersion() {
+        deployVersion("#1", "#1");
+        completeVersion("#1, #2", "#2");
+        completeVersion("#1, #2, #3", "#3");
+        String backup = leader.saveBackup();
+        completeVersion("#1, #2, #3", "#1");
+
+        assertThat(ModelVersions.resolveVersion(restoreApp("", backup), "prod")).isEmpty();
     }
 
     private Reply createCredential(String kind) {

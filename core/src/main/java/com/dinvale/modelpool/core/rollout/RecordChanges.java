@@ -27,14 +27,20 @@ public final class RecordChanges {
 
     /**
      * Returns {@code next} with the record and the definitions that follow from replacing {@code current} with it. The record that {@code next}
-     * comes with, from a backup, counts only for a model that is new, or for the halt of another version than the active one.
+     * comes with, from a backup, counts only for a model that is new, or for another version than the active one that has
+     * halted, or that is yet to pass its checks while the change revokes all that served.
      *
      * @param undo the operator has called the change an undo
      */
     public static ModelPolicy updateRecord(@Nullable ModelPolicy current, ModelPolicy next, boolean undo) {
         RolloutRecord restored = RolloutRecords.getRecord(next);
         RolloutRecord before = current == null ? restored : RolloutRecords.getRecord(current);
-        if (restored.getActive().getStage() == Stage.HALTED
+        Stage stage = restored.getActive().getStage();
+        boolean wouldSkipChecks = (stage == Stage.UNCHECKED || stage == Stage.CANARY)
+                && restored.hasStable()
+                && RolloutRecords.listServing(before).stream()
+                        .noneMatch(version -> ModelSchema.listDigests(next).contains(version.getDigest()));
+        if ((stage == Stage.HALTED || wouldSkipChecks)
                 && RolloutRecords.matchesPolicy(restored, next)
                 && !RolloutRecords.matchesPolicy(before, next)) {
             List<ReplicaVersion> outgoing = RolloutRecords.listServing(before).stream()
