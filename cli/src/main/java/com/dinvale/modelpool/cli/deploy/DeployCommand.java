@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.cli.deploy;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.format.DetectedModel;
 import com.dinvale.modelpool.api.format.FormatDetector;
 import com.dinvale.modelpool.api.format.Inspection;
 import com.dinvale.modelpool.api.format.ModelFormat;
@@ -118,10 +119,21 @@ public final class DeployCommand extends DeploymentCommand {
                     model.externalEnvironment(),
                     model.notes());
         }
-        Inspection inspection = FormatDetector.inspectPath(source);
+        boolean directory = Files.isDirectory(source);
+        ZipPacker packer = new ZipPacker();
+        if (directory) {
+            // An archive that had to be unpacked keeps all its files.
+            packer.addPath(
+                    "",
+                    source,
+                    Files.isDirectory(path) ? ZipPacker.Filter.GENERATED_AND_HIDDEN : ZipPacker.Filter.NONE);
+        }
+        // A replica finds the model among the packed files, so the others must not count here either.
+        Inspection inspection = directory
+                ? FormatDetector.inspectFiles(packer.getFilesByName(), "a directory")
+                : FormatDetector.inspectPath(source);
         String selectedRuntime = runtime == null ? null : runtime.toLowerCase(Locale.ROOT);
         String problem = inspection.findProblem(selectedRuntime);
-        boolean directory = Files.isDirectory(source);
         for (Path child : directory ? Workspace.listChildren(source) : List.<Path>of()) {
             if (Files.exists(child.resolve(TritonConfig.FILE_NAME)) && selectedRuntime == null) {
                 problem =
@@ -131,21 +143,14 @@ public final class DeployCommand extends DeploymentCommand {
         if (problem != null) {
             throw new InvalidInputException(path + " is " + problem);
         }
-        ZipPacker packer = new ZipPacker();
-        if (directory) {
-            packer.addPath("", source, ZipPacker.Filter.GENERATED_AND_HIDDEN);
+        DetectedModel model = inspection.selectModel(selectedRuntime);
+        List<String> notes = new ArrayList<>(packer.describeSkippedEntries());
+        if (!model.name().isEmpty()) {
+            notes.add("the model is " + model.name() + ", which is "
+                    + model.format().getDescription());
         }
-        Deployment.Version version = new Deployment.Version(
-                directory ? workspace.packFiles(packer) : source,
-                inspection.selectModel(selectedRuntime).format(),
-                label);
-        List<String> skipped = packer.getSkippedNames().stream().sorted().toList();
+        Path file = directory ? workspace.packFiles(packer) : source;
         return new Deployment(
-                name,
-                List.of(version),
-                null,
-                null,
-                null,
-                skipped.isEmpty() ? List.of() : List.of("left out " + String.join(", ", skipped)));
+                name, List.of(new Deployment.Version(file, model.format(), label)), null, null, null, notes);
     }
 }

@@ -116,10 +116,6 @@ final class ZipPacker {
         return files;
     }
 
-    List<String> getSkippedNames() {
-        return skippedNames;
-    }
-
     /** Returns a note that names what the filter has left out, except {@link #GENERATED_NAMES}, or no note. */
     List<String> describeSkippedEntries() {
         return skippedNames.isEmpty()
