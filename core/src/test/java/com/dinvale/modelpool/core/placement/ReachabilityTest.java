@@ -84,6 +84,25 @@ class ReachabilityTest {
     }
 
     @Test
+    void modelsAreServedByTheFewWorkersThatTheGatewaysReach() {
+        for (int index = 0; index < 30; index++) {
+            String id = "unreachable-" + index;
+            pool.gateways.forEach(gateway -> gateway.partitionedWorkers.add(id));
+            pool.startWorker(id, SimulatedPool.createSpec(2, 3072, 3));
+        }
+        partitionWorkers(4, pool.listHolders(MODEL));
+        pool.addModels(
+                pool.createModel("cold", Priority.STANDARD, 256, 20, 0, 0).setDeadlineNanos(1_000_000_000));
+        pool.advanceSeconds(5);
+        SimulatedClient client = new SimulatedClient(pool, Map.of("cold", 10.0, MODEL, 10.0));
+        pool.advanceSeconds(15);
+        client.replies.clear();
+        pool.advanceSeconds(10);
+
+        assertThat(client.computeSuccessRatio()).isGreaterThan(0.95);
+    }
+
+    @Test
     void replicaWithoutLinksReplacesNoOther() {
         pool.loadNanos = 600_000_000;
         List<SimulatedWorker> holders = pool.listHolders(MODEL);

@@ -45,12 +45,13 @@ public final class LoadFailures {
         }
     }
 
-    /** Returns what the earlier failures of {@code worker} add to the cost of a load. */
+    /** Returns what the earlier failures of {@code worker} add to the cost of a load. Missing links to it count as one. */
     public double computeCost(ModelState model, ReplicaVersion version, WorkerState worker, long nowNanos) {
         Failures failures = findFailures(model, version);
-        return failures == null || failures.isExpired(nowNanos)
+        int failureCount = failures == null || failures.isExpired(nowNanos)
                 ? 0
-                : COSTS.failedLoad() * failures.countsByWorker().getOrDefault(worker.getId(), 0);
+                : failures.countsByWorker().getOrDefault(worker.getId(), 0);
+        return COSTS.failedLoad() * (failureCount + (worker.isLinkMissing() ? 1 : 0));
     }
 
     private @Nullable Failures findFailures(ModelState model, ReplicaVersion version) {

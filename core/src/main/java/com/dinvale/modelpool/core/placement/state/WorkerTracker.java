@@ -230,7 +230,8 @@ public final class WorkerTracker {
         gatewaysImpaired = missingLinkBalance > 0;
         int halfCount = liveCount / 2;
         cutOffCounts.values().removeIf(count -> count <= halfCount);
-        state.setIsolatedGateways(cutOffCounts.keySet());
+        // Clients leave an isolated gateway, but they have nowhere to go if most gateways lack the same workers.
+        state.setIsolatedGateways(gatewaysImpaired ? Set.of() : cutOffCounts.keySet());
         doubtfulWorkers.removeIf(WorkerState::isHealthy);
         for (WorkerState worker : doubtfulWorkers) {
             Occupancy occupancy = state.getOccupancy(worker);
