@@ -84,6 +84,9 @@ def decode_tensors(encoded: memoryview) -> Tensors:
         start = offset + byte_count
         if dtype.hasobject:
             tensors[name] = decode_strings(encoded, offset, shape)
+        elif dtype.kind == "b":
+            # Raw contents may have any nonzero byte for true, but libraries assume 1.
+            tensors[name] = np.ndarray(shape, np.uint8, encoded, offset).astype(bool)
         else:
             tensors[name] = np.ndarray(shape, dtype, encoded, offset).copy()
     return tensors

@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -110,9 +111,13 @@ final class BatchMember implements Model.OutputSink {
                 checksums.add(computeChecksum(outputs));
             }
             ByteBuffer requested = Objects.requireNonNull(requestParameters);
-            sink.writeOutputs(
-                    requested.hasRemaining() ? classifier.classifyOutputs(outputs, requested) : outputs,
-                    parameterRecords);
+            if (requested.hasRemaining()) {
+                try (Arena arena = Arena.ofConfined()) {
+                    sink.writeOutputs(classifier.classifyOutputs(outputs, requested, arena), parameterRecords);
+                }
+            } else {
+                sink.writeOutputs(outputs, parameterRecords);
+            }
             error = null;
         } catch (RuntimeException | OutOfMemoryError e) {
             error = e;

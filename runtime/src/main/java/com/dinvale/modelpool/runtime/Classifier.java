@@ -9,26 +9,26 @@ import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Parameter;
 import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.stream.Stream;
 
 /** Triton's classification extension: an output becomes the texts {@code SCORE:INDEX[:LABEL]} of each row's best classes. */
 final class Classifier {
     static final Classifier WITHOUT_LABELS = new Classifier(Map.of());
 
-    /** The labels and the texts are on the model process's small heap. */
+    /** The labels are on the model process's small heap. */
     private static final int MAX_LABEL_BYTES = 1 << 20;
 
     private static final int MAX_RESULT_BYTES = 2 << 20;
@@ -83,8 +83,8 @@ final class Classifier {
         return new Classifier(labels);
     }
 
-    /** Returns {@code outputs}, with those converted for which the request's {@code parameterRecords} ask it. */
-    List<Tensor> classifyOutputs(List<Tensor> outputs, ByteBuffer parameterRecords) {
+    /** Returns {@code outputs}, with those converted for which the request's {@code parameterRecords} ask it, in memory of {@code arena}. */
+    List<Tensor> classifyOutputs(List<Tensor> outputs, ByteBuffer parameterRecords, Arena arena) {
         // A model that reads no parameters must not fail on those that cannot be decoded.
         if (!ParameterRecords.removeRequestId(parameterRecords).hasRemaining()
                 || !ISO_8859_1
@@ -99,13 +99,15 @@ final class Classifier {
             Object count = Parameter.selectValues(parameters, Parameter.Scope.OUTPUT, output.getName())
                     .get(Parameter.CLASSIFICATION);
             converted.add(
-                    count instanceof Long classCount && classCount > 0 ? classifyOutput(output, classCount) : output);
+                    count instanceof Long classCount && classCount > 0
+                            ? classifyOutput(output, classCount, arena)
+                            : output);
         }
         return converted;
     }
 
     /** A tensor of rank 2 or more has a row for each index of its first dimension. */
-    private Tensor classifyOutput(Tensor output, long requestedCount) {
+    private Tensor classifyOutput(Tensor output, long requestedCount, Arena arena) {
         DataType type = output.getDataType();
         if (type == DataType.BYTES) {
             throw new InvalidInputException(
@@ -117,25 +119,27 @@ final class Classifier {
         int classCount = (int) Math.min(requestedCount, columnCount);
         ByteBuffer data = output.getData().slice().order(ByteOrder.LITTLE_ENDIAN);
         Labels labels = labelsByFileName.get(ModelFormat.formatLabelsName(output.getName()));
-        ByteArrayOutputStream texts = new ByteArrayOutputStream();
+        if (classCount > MAX_CLASS_COUNT) {
+            throw createSizeError(output);
+        }
+        NativeBuffer texts = new NativeBuffer(arena);
+        IntBuffer best =
+                arena.allocate(ValueLayout.JAVA_INT, classCount).asByteBuffer().asIntBuffer();
         for (int row = 0; row < rowCount && classCount > 0; row++) {
             int first = row * columnCount;
-            if (classCount > MAX_CLASS_COUNT) {
-                throw createSizeError(output);
-            }
-            for (int index : selectBest(type, data, first, columnCount, classCount)) {
+            selectBest(type, data, first, columnCount, best);
+            for (int position = 0; position < classCount; position++) {
+                int index = best.get(position);
                 String label = labels == null ? "" : labels.findLabel(index - first);
                 String scoreText = NumericElements.isFloatingPoint(type)
                         ? String.format(Locale.ROOT, "%f", NumericElements.readDouble(type, data, index))
                         : NumericElements.formatInteger(type, NumericElements.readLong(type, data, index));
                 byte[] text =
                         (scoreText + ":" + (index - first) + (label.isEmpty() ? "" : ":" + label)).getBytes(UTF_8);
-                texts.writeBytes(ByteBuffer.allocate(Integer.BYTES)
-                        .order(ByteOrder.LITTLE_ENDIAN)
+                texts.reserveBytes(Integer.BYTES + text.length)
                         .putInt(text.length)
-                        .array());
-                texts.writeBytes(text);
-                if (texts.size() > MAX_RESULT_BYTES) {
+                        .put(text);
+                if (texts.getByteCount() > MAX_RESULT_BYTES) {
                     throw createSizeError(output);
                 }
             }
@@ -144,7 +148,7 @@ final class Classifier {
                 output.getName(),
                 DataType.BYTES,
                 shape.length < 2 ? new long[] {classCount} : new long[] {rowCount, classCount},
-                ByteBuffer.wrap(texts.toByteArray()));
+                texts.getContents());
     }
 
     private static InvalidInputException createSizeError(Tensor output) {
@@ -152,23 +156,42 @@ final class Classifier {
                 + MAX_CLASS_COUNT + " classes or " + MAX_RESULT_BYTES + " bytes; request fewer classes");
     }
 
-    /** Returns the indexes of the highest scores, the highest first. Of equal ones the lower index wins, and NaN loses. */
-    private static List<Integer> selectBest(
-            DataType type, ByteBuffer data, int first, int columnCount, int classCount) {
-        Comparator<Integer> order = Comparator.<Integer>comparingLong(index -> readRank(type, data, index))
-                .thenComparing(Comparator.reverseOrder());
-        PriorityQueue<Integer> best = new PriorityQueue<>(order);
-        long lowestRank = 0;
-        for (int index = first; index < first + columnCount; index++) {
-            if (best.size() < classCount || readRank(type, data, index) > lowestRank) {
-                best.add(index);
-                if (best.size() > classCount) {
-                    best.remove();
-                }
-                lowestRank = readRank(type, data, best.element());
+    /** Fills {@code best} with the indexes of the highest scores, the highest first. It is a heap whose root is the lowest. */
+    private static void selectBest(DataType type, ByteBuffer data, int first, int columnCount, IntBuffer best) {
+        int count = best.limit();
+        for (int position = count - 1; position >= 0; position--) {
+            siftDown(type, data, best, count, position, first + position);
+        }
+        for (int index = first + count; index < first + columnCount; index++) {
+            if (isLower(type, data, best.get(0), index)) {
+                siftDown(type, data, best, count, 0, index);
             }
         }
-        return best.stream().sorted(order.reversed()).toList();
+        for (int size = count - 1; size > 0; size--) {
+            int last = best.get(size);
+            best.put(size, best.get(0));
+            siftDown(type, data, best, size, 0, last);
+        }
+    }
+
+    /** Inserts {@code index} into the subtree at {@code root} of a heap of {@code size} indexes, in place of that root. */
+    private static void siftDown(DataType type, ByteBuffer data, IntBuffer heap, int size, int root, int index) {
+        int position = root;
+        for (int child = 2 * position + 1; child < size; child = 2 * position + 1) {
+            child += child + 1 < size && isLower(type, data, heap.get(child + 1), heap.get(child)) ? 1 : 0;
+            if (!isLower(type, data, heap.get(child), index)) {
+                break;
+            }
+            heap.put(position, heap.get(child));
+            position = child;
+        }
+        heap.put(position, index);
+    }
+
+    /** Of equal scores the lower index wins, and NaN loses. */
+    private static boolean isLower(DataType type, ByteBuffer data, int index, int otherIndex) {
+        int order = Long.compare(readRank(type, data, index), readRank(type, data, otherIndex));
+        return order < 0 || (order == 0 && index > otherIndex);
     }
 
     /** Returns a number whose order is that of the scores. */

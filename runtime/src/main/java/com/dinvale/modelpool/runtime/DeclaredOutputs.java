@@ -142,9 +142,9 @@ final class DeclaredOutputs {
     private static double writeRounded(double value, DataType target, ByteBuffer contents) {
         int index = contents.position() / target.getElementBytes();
         switch (target) {
-            case FP16 -> contents.putShort(Float.floatToFloat16((float) value));
+            case FP16 -> contents.putShort(Float.floatToFloat16(NumericElements.roundToOdd(value)));
             case BF16 -> {
-                int bits = Float.floatToIntBits((float) value);
+                int bits = Float.floatToIntBits(NumericElements.roundToOdd(value));
                 contents.putShort((short) ((bits + 0x7fff + ((bits >> Short.SIZE) & 1)) >> Short.SIZE));
             }
             case FP32 -> contents.putFloat((float) value);

@@ -71,15 +71,25 @@ final class HttpConnection implements AutoCloseable {
         writeBytes(ByteBuffer.wrap((methodAndPath + " HTTP/1.1\r\nHost: localhost\r\n" + headerLines
                         + "Content-Length: " + bodyBytes + "\r\n\r\n")
                 .getBytes(ISO_8859_1)));
-        for (ByteBuffer part : body) {
-            writeBytes(part);
+        boolean sent = true;
+        try {
+            for (ByteBuffer part : body) {
+                writeBytes(part);
+            }
+            flushBytes();
+        } catch (IOException e) {
+            // A server may reject a request by its headers, and close the connection before it has read the body.
+            if (!socket.waitForInput(0)) {
+                throw e;
+            }
+            sent = false;
         }
-        flushBytes();
         socket.waitForInput(-1);
         Response response = readResponse(arena);
         while (response.status() < HTTP_OK) {
             response = readResponse(arena);
         }
+        reusable &= sent;
         return response;
     }
 

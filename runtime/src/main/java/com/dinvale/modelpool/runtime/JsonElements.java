@@ -117,8 +117,9 @@ final class JsonElements {
 
     private static float readFloat(JsonReader reader, DataType dataType) throws IOException {
         double value = reader.nextDouble();
-        float narrowed =
-                dataType == DataType.FP16 ? Float.float16ToFloat(Float.floatToFloat16((float) value)) : (float) value;
+        float narrowed = dataType == DataType.FP16
+                ? Float.float16ToFloat(Float.floatToFloat16(NumericElements.roundToOdd(value)))
+                : (float) value;
         if (Float.isInfinite(narrowed) && Double.isFinite(value)) {
             throw new IOException("an element is outside the range of " + dataType);
         }

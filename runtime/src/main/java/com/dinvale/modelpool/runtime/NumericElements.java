@@ -37,6 +37,13 @@ final class NumericElements {
         };
     }
 
+    /** Returns a float that rounds to the same FP16 or BF16 as {@code value}. The nearest one may be a midpoint of those. */
+    static float roundToOdd(double value) {
+        float nearest = (float) value;
+        boolean keepsNearest = nearest == value || !Float.isFinite(nearest) || (Float.floatToIntBits(nearest) & 1) == 1;
+        return keepsNearest ? nearest : Math.nextAfter(nearest, value);
+    }
+
     /** {@code value} is a result of {@link #readLong}. */
     static String formatInteger(DataType type, long value) {
         return type == DataType.UINT64 ? Long.toUnsignedString(value) : Long.toString(value);

@@ -9,12 +9,16 @@ import com.dinvale.modelpool.api.tensor.Parameter;
 import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,7 +27,7 @@ class ClassifierTest {
         byte[] records = ParameterRecords.encodeParameters(
                 List.of(new Parameter(Parameter.Scope.OUTPUT, "y", Parameter.CLASSIFICATION, classCount)));
         return classifier
-                .classifyOutputs(List.of(output), ByteBuffer.wrap(records))
+                .classifyOutputs(List.of(output), ByteBuffer.wrap(records), Arena.ofAuto())
                 .getFirst();
     }
 
@@ -71,6 +75,25 @@ class ClassifierTest {
         assertThat(listTexts(
                         classify(Classifier.WITHOUT_LABELS, new Tensor("y", DataType.UINT64, new long[] {3}, data), 2)))
                 .containsExactly("18446744073709551615:2", "9007199254740993:1");
+    }
+
+    @Test
+    void manyClassesAreSortedOutsideTheHeap() {
+        byte[] scores = new byte[1000];
+        new Random(1).nextBytes(scores);
+        Tensor output = new Tensor("y", DataType.INT8, new long[] {scores.length}, ByteBuffer.wrap(scores));
+        List<String> expected = IntStream.range(0, scores.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(index -> -scores[index]))
+                .map(index -> scores[index] + ":" + index)
+                .toList();
+
+        for (int classCount : new int[] {1, 2, 7, 500, 1000}) {
+            Tensor result = classify(Classifier.WITHOUT_LABELS, output, classCount);
+
+            assertThat(listTexts(result)).isEqualTo(expected.subList(0, classCount));
+            assertThat(result.getData().isDirect()).isTrue();
+        }
     }
 
     @Test

@@ -43,6 +43,7 @@ class DeclaredOutputsTest {
     @CsvSource(textBlock = """
             FP64, 0.1, FP32, 0.10000000149011612
             FP64, NaN, BF16, NaN
+            FP64, 2049.0000001, FP16, 2050.0
             FP64, 1.01, BF16, 1.0078125
             FP64, 1e300, FP32, error
             FP64, -3, INT8, -3

@@ -6,6 +6,7 @@ import static com.dinvale.modelpool.api.tensor.Parameter.Scope.OUTPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Parameter;
 import com.dinvale.modelpool.api.tensor.ParameterRecords;
 import com.dinvale.modelpool.api.tensor.Tensor;
@@ -15,6 +16,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,9 @@ class ProgramParametersTest extends ProgramFixture {
                     self.wfile.write(b"HTTP/1.0 200 \\r\\n\\r\\n" + json.dumps(value).encode())
 
                 def do_POST(self):
+                    if int(self.headers["Content-Length"]) > 1 << 20:
+                        self.wfile.write(b"HTTP/1.0 400 \\r\\nContent-Length: 9\\r\\n\\r\\ntoo large")
+                        return
                     request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
                     outputs, parameters = request["inputs"], request.get("parameters", {})
                     for output, requested in zip(outputs, request.get("outputs", [])):
@@ -58,6 +63,17 @@ class ProgramParametersTest extends ProgramFixture {
         return sendRequest(ParameterRecords.encodeParameters(List.of(new Parameter(MESSAGE, "", key, value))))
                 .message()
                 .getCompleted();
+    }
+
+    @Test
+    void rejectionBeforeTheEndOfTheBodyReachesTheCaller() {
+        Tensor input = new Tensor("x", DataType.INT8, new long[] {1 << 20}, ByteBuffer.allocate(1 << 20));
+
+        Completed completed =
+                worker.sendRequest("model", input).join().message().getCompleted();
+
+        assertThat(completed.getStatus()).isEqualTo(Completed.Status.INVALID_INPUT);
+        assertThat(completed.getErrorMessage()).endsWith("too large");
     }
 
     @Test
