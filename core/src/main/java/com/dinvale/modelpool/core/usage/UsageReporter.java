@@ -210,7 +210,7 @@ public final class UsageReporter {
         sentNanos = scheduler.getNanos();
         host.sendReport(report.toBuilder()
                 .setCurrent(last && earlierSources.isEmpty())
-                .setCheckpointRequested(last && (earlier || finished) || retainedBytes > MAX_RETAINED_BYTES / 2)
+                .setCheckpointRequested((last && (earlier || finished)) || retainedBytes > MAX_RETAINED_BYTES / 2)
                 .build());
     }
 
