@@ -89,8 +89,8 @@ public final class ArchiveExtractor {
     private boolean checkEqualContent(ArchiveEntry entry, Path path) throws IOException {
         try (InputStream content = entry.content().openStream();
                 InputStream existing = Files.newInputStream(path)) {
-            for (byte[] block; (block = content.readNBytes(buffer.length)).length > 0; ) {
-                if (!Arrays.equals(block, existing.readNBytes(block.length))) {
+            for (int byteCount; (byteCount = content.readNBytes(buffer, 0, buffer.length)) > 0; ) {
+                if (!Arrays.equals(Arrays.copyOf(buffer, byteCount), existing.readNBytes(byteCount))) {
                     throw createCollisionError(entry.name());
                 }
             }
