@@ -2,6 +2,7 @@ package com.dinvale.modelpool.api.pool;
 
 import com.dinvale.modelpool.api.ByteSizes;
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.pool.LiteralConstructor.IntegerLiteral;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
@@ -45,7 +46,7 @@ final class Fields {
             if (values.containsKey(name)) {
                 throw new InvalidInputException(location + " has the duplicate key '" + name + "'");
             }
-            values.put(name, value);
+            values.put(name, value instanceof IntegerLiteral literal ? literal.value() : value);
         });
     }
 
@@ -76,7 +77,11 @@ final class Fields {
     }
 
     private static String convertText(String path, @Nullable Object value) {
-        if (value instanceof String || value instanceof Boolean || value instanceof Integer || value instanceof Long) {
+        if (value instanceof String
+                || value instanceof Boolean
+                || value instanceof Integer
+                || value instanceof Long
+                || value instanceof IntegerLiteral) {
             return value.toString();
         }
         throw new InvalidInputException(
@@ -194,6 +199,7 @@ final class Fields {
             when Math.abs(number) < 1e18 && Math.abs(number) >= 1 ->
                 BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
             case Number number -> abbreviateText(number.toString());
+            case IntegerLiteral literal -> abbreviateText(literal.text());
             case Boolean flag -> flag.toString();
             case Map<?, ?> _ -> "a mapping";
             case List<?> _ -> "a list";

@@ -326,6 +326,23 @@ class PoolFileTest {
     }
 
     @Test
+    void unquotedNumberKeepsItsTextAsALabelAndItsValueAsAQuantity() {
+        String digest = "sha256:" + "a".repeat(64);
+        PoolFile pool = PoolFile.parseYaml("""
+                x-rack: &rack {rack: 010}
+                models:
+                  - {name: a, quota: {rate: 010}, approved_digests: [%1$s], worker_selector: *rack,
+                     version_labels: {007: %1$s, 7: %1$s, 0x1F: %1$s}}
+                """.formatted(digest));
+        ModelPolicy model = pool.models().getFirst();
+
+        assertThat(model.getVersionLabelsMap()).containsOnlyKeys("007", "7", "0x1F");
+        assertThat(model.getWorkerSelectorMap()).containsEntry("rack", "010");
+        assertThat(model.getQuotaRate()).isEqualTo(10);
+        assertThat(PoolFile.parseYaml(pool.formatYaml())).isEqualTo(pool);
+    }
+
+    @Test
     void versionIsALabelOrTheUniquePrefixOfADigest() {
         String first = "sha256:abcdef0" + "0".repeat(57);
         String second = "sha256:abcdef1" + "0".repeat(57);
