@@ -132,10 +132,16 @@ class PlacementTest {
 
         assertThat(cluster.sendInference(GATEWAY, "rolled", "last").body())
                 .contains(cluster.computeExpectedOutput(newDigest, "last"));
-        assertThat(listEvents("&model=rolled").stream()
-                        .map(event -> event.path("kind").asString())
-                        .filter(kind -> kind.equals("ready") || kind.equals("eviction")))
-                .containsExactly("ready", "ready", "ready", "eviction", "ready", "eviction");
+        List<String> kinds = listEvents("&model=rolled").stream()
+                .map(event -> event.path("kind").asString())
+                .filter(List.of("ready", "unpin", "eviction")::contains)
+                .toList();
+        // A replaced replica leaves the reserve at once, and may stay loaded until the rollout can no longer halt.
+        assertThat(kinds)
+                .map(kind -> kind.equals("ready") ? kind : "release")
+                .startsWith("ready", "ready", "ready", "release", "ready", "release");
+        assertThat(kinds).filteredOn("ready"::equals).hasSize(4);
+        assertThat(kinds).filteredOn("eviction"::equals).hasSize(2);
     }
 
     @Test

@@ -119,7 +119,9 @@ public record PoolFile(
             // The library rejects tabs in positions where YAML and JSON allow them, and no valid value contains one.
             // The same goes for the no-break and other spaces of text that was pasted from a web page.
             String untabbed = OTHER_SPACE.matcher(text).replaceAll(" ");
-            new Load(settings, new LiteralConstructor(settings)).loadAllFromString(untabbed).forEach(documents::add);
+            new Load(settings, new LiteralConstructor(settings))
+                    .loadAllFromString(untabbed)
+                    .forEach(documents::add);
             if (text.contains("<<")) {
                 MergeKeyCheck.checkText(untabbed, settings);
             }
