@@ -251,6 +251,17 @@ def check_ordered_categories():
             check_request("ordered, text", model, split_columns(rows, random, as_text=True), expected)
 
 
+class StepCounter(BaseEstimator):
+    """Its attributes have the names of scikit-learn's, but other meanings."""
+
+    def __init__(self):
+        self.steps, self.inner = 3, RatioStep()
+        self.inner.feature_names_in_ = None
+
+    def predict(self, rows):
+        return rows[:, 0] * self.steps
+
+
 class RatioStep(TransformerMixin, BaseEstimator):
     def fit(self, frame, targets=None):
         return self
@@ -274,6 +285,8 @@ def check_scikit_learn(seed):
     forest = RandomForestClassifier(3, random_state=seed).fit(features, (features[:, :2] // [100, 40]).astype(int))
     expected = {"predict_proba_1": forest.predict_proba(rows)[1]}
     check_request("targets", load_pickle(forest), {"x": rows}, expected, output_names=expected)
+
+    check_request("own estimator", load_pickle(StepCounter()), {"x": rows}, {"predict": rows[:, 0] * 3})
 
     clusters = KMeans(3, n_init=1, random_state=seed).fit(features)
     check_request(

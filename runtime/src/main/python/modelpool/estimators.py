@@ -34,6 +34,10 @@ def is_instance(value: Any, module_name: str, class_name: str) -> bool:
     return module_name in sys.modules and issubclass(type(value), getattr(sys.modules[module_name], class_name))
 
 
+def is_booster_estimator(model: Any) -> bool:
+    return is_instance(model, "xgboost", "XGBModel") or is_instance(model, "lightgbm", "LGBMModel")
+
+
 def list_objects(model: Any) -> list[Any]:
     """Returns `model` and the containers and objects that it refers to, the nearest first."""
     objects, known_ids = [model], {id(model)}
@@ -48,14 +52,19 @@ def list_objects(model: Any) -> list[Any]:
 def inspect_model(model: Any) -> ModelParts:
     categories, name_lists, has_wide_encoder = [], [], False
     for part in list_objects(model):
-        if is_instance(part, "xgboost", "Booster"):
-            categories.append(read_xgboost_categories(part))
-            name_lists.append(part.feature_names or [])
-        elif is_instance(part, "lightgbm", "Booster"):
-            categories.append(read_lightgbm_categories(part))
-            name_lists.append(part.feature_name())
+        is_xgboost = is_instance(part, "xgboost", "Booster")
+        if is_xgboost or is_instance(part, "lightgbm", "Booster"):
+            name_lists.append((part.feature_names or []) if is_xgboost else part.feature_name())
+            try:
+                categories.append(read_xgboost_categories(part) if is_xgboost else read_lightgbm_categories(part))
+            except ValueError as error:
+                # A wrapper may create the category columns itself. If it does not, the booster rejects each request.
+                if part is model or is_booster_estimator(model):
+                    raise
+                print(f"the categories of a booster within the model cannot be read: {error}", file=sys.stderr)
         elif is_instance(part, "sklearn.base", "BaseEstimator"):
-            name_lists.append(list(vars(part).get("feature_names_in_", [])))
+            names = vars(part).get("feature_names_in_")
+            name_lists.append([] if names is None else list(names))
             if type(part).__module__.startswith("sklearn."):
                 has_wide_encoder |= any(needs_fp64(values.tolist()) for values in vars(part).get("categories_", []))
     is_wide = has_wide_encoder or any(each.needs_fp64 for each in categories)

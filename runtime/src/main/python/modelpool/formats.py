@@ -18,7 +18,7 @@ import numpy as np
 
 from modelpool.categories import Categories, read_xgboost_categories
 from modelpool.context import Context
-from modelpool.estimators import get_column_names, inspect_model, is_instance
+from modelpool.estimators import get_column_names, inspect_model, is_booster_estimator, is_instance
 from modelpool.lightgbm_categories import read_lightgbm_categories
 from modelpool.tables import call_with_frame, convert_outputs, create_matrix, select_matrix
 from modelpool.tensors import Array, Tensors, describe_tensor, get_datatype, get_dtype
@@ -168,8 +168,9 @@ def wrap_estimator(estimator: Any) -> LoadedModel:
         column_names = next(
             (list(each.feature_names) for each in parts.categories if len(each.feature_names) == column_count), []
         )
-    is_booster = is_instance(estimator, "xgboost", "XGBModel") or is_instance(estimator, "lightgbm", "LGBMModel")
-    takes_documents = hasattr(getattr(estimator, "steps", [("", estimator)])[0][1], "build_analyzer")
+    is_booster = is_booster_estimator(estimator)
+    first_step = estimator.steps[0][1] if is_instance(estimator, "sklearn.pipeline", "Pipeline") else estimator
+    takes_documents = hasattr(first_step, "build_analyzer")
 
     def call_method(method: Callable[[Any], Any], inputs: Tensors) -> Any:
         """Each method gets its own copy of the inputs, because a step may change them in place."""
