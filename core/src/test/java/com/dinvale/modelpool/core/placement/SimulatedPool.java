@@ -69,6 +69,8 @@ final class SimulatedPool {
     final Set<String> unloadableDigests = new HashSet<>();
     final Set<String> unfetchableDigests = new HashSet<>();
     final Set<String> unfetchingWorkers = new HashSet<>();
+    /** Each of their fetches times out. */
+    final Set<String> stalledDiskWorkers = new HashSet<>();
     /** They fail every load. */
     final Set<String> faultyWorkers = new HashSet<>();
 

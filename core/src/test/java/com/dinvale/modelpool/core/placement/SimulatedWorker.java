@@ -250,11 +250,12 @@ final class SimulatedWorker {
             return;
         }
         boolean sourceMissing = pool.storeDown && pool.getCachingWorkers(digest).isEmpty();
+        boolean timesOut = sourceMissing || pool.stalledDiskWorkers.contains(id);
         sendTrackerRequest(TrackerRequest.newBuilder()
                 .addFetches(SourceRequest.newBuilder().setDigest(digest)));
-        scheduler.schedule(sourceMissing ? FETCH_TIMEOUT_NANOS : nanos, () -> {
+        scheduler.schedule(timesOut ? FETCH_TIMEOUT_NANOS : nanos, () -> {
             boolean fetched =
-                    !sourceMissing && !pool.unfetchableDigests.contains(digest) && !pool.unfetchingWorkers.contains(id);
+                    !timesOut && !pool.unfetchableDigests.contains(digest) && !pool.unfetchingWorkers.contains(id);
             if (fetched) {
                 pool.getCachingWorkers(digest).add(id);
             }
