@@ -37,6 +37,7 @@ public final class UsageStore implements AutoCloseable {
     private static final long RETRY_MILLIS = 200;
 
     private final String selfId;
+    private final Path directory;
     private final Path file;
     private final PeerNetwork network;
     private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
@@ -59,7 +60,8 @@ public final class UsageStore implements AutoCloseable {
 
     public UsageStore(String selfId, Path dataDirectory, PeerNetwork network) {
         this.selfId = selfId;
-        file = dataDirectory.resolve("usage").resolve("totals");
+        directory = dataDirectory.resolve("usage");
+        file = directory.resolve("totals");
         this.network = network;
         executor.execute(this::readFile);
     }
@@ -127,9 +129,9 @@ public final class UsageStore implements AutoCloseable {
         UsageCheckpoint next = pendingCheckpoint.getAndSet(null);
         if (next != null && UsageCheckpoints.supersedes(next, checkpoint)) {
             try {
-                if (!Files.isDirectory(file.getParent())) {
-                    Files.createDirectory(file.getParent());
-                    StateFiles.syncPath(file.resolveSibling(".."));
+                if (!Files.isDirectory(directory)) {
+                    Files.createDirectory(directory);
+                    StateFiles.syncPath(directory.resolve(".."));
                 }
                 StateFiles.writeMessage(file, next);
                 checkpoint = next;

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -115,7 +116,7 @@ public final class EnvironmentCache {
                 return result;
             } catch (IOException e) {
                 long neededBytes = UnpackedEnvironment.measureArchive(image.path());
-                if (directory.getParent().toFile().getUsableSpace() < neededBytes) {
+                if (Objects.requireNonNull(directory.getParent()).toFile().getUsableSpace() < neededBytes) {
                     throw new DiskFullException(digest, neededBytes, e);
                 }
                 throw new OperationFailedException(
