@@ -131,7 +131,7 @@ final class DeclaredOutputs {
         }
         int index = contents.position() / target.getElementBytes();
         for (int byteIndex = 0; byteIndex < target.getElementBytes(); byteIndex++) {
-            contents.put((byte) (value >> Byte.SIZE * byteIndex));
+            contents.put((byte) (value >> (Byte.SIZE * byteIndex)));
         }
         return NumericElements.readLong(target, contents, index) == value
                 && (value >= 0 || exceedsSigned == (target == DataType.UINT64))

@@ -6,7 +6,6 @@ import com.dinvale.modelpool.api.pool.ModelVersions;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.cli.admin.RolloutState;
-import com.dinvale.modelpool.cli.deploy.ImportRecord.Key;
 import com.dinvale.modelpool.cli.deploy.TritonConfig.VersionedStep;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,17 +103,17 @@ final class VersionChange {
 
     /** Returns the entry with what has changed in the repository since the last import. */
     ModelPolicy.Builder importVersions(boolean reapprove) {
-        boolean recorded = record.findValue(Key.ACTIVE_SOURCE) != null;
-        boolean activeChanged = record.replaceValue(Key.ACTIVE_SOURCE, first.formatSource());
-        activeChanged |= record.replaceValue(Key.ENVIRONMENT, source.repositoryEnvironment());
+        boolean recorded = record.findValue(ImportRecord.Key.ACTIVE_SOURCE) != null;
+        boolean activeChanged = record.replaceValue(ImportRecord.Key.ACTIVE_SOURCE, first.formatSource());
+        activeChanged |= record.replaceValue(ImportRecord.Key.ENVIRONMENT, source.repositoryEnvironment());
         if (!source.environmentOption().isEmpty()) {
-            activeChanged |= record.replaceValue(Key.ENVIRONMENT_OPTION, source.environmentOption());
+            activeChanged |= record.replaceValue(ImportRecord.Key.ENVIRONMENT_OPTION, source.environmentOption());
         }
-        boolean canaryChanged = record.replaceValue(Key.CANARY_SOURCE, second == null ? "" : second.formatSource());
+        boolean canaryChanged = record.replaceValue(ImportRecord.Key.CANARY_SOURCE, second == null ? "" : second.formatSource());
         if (!recorded && isImportedByEarlierRelease()) {
             activeChanged = false;
             canaryChanged = second != null && !hasLabel(second);
-            record.replaceValue(Key.HELD_DIGEST, second == null ? "" : second.digest());
+            record.replaceValue(ImportRecord.Key.HELD_DIGEST, second == null ? "" : second.digest());
         }
         List<String> approved = ModelSchema.listDigests(current);
         activeChanged |= approved.isEmpty() || (reapprove && !approved.contains(first.digest()));
@@ -184,18 +183,18 @@ final class VersionChange {
                 && !second.digest().equals(edited.getActiveDigest())) {
             notes.add("version " + second.label() + " is not served yet, because an ensemble names another;"
                     + " repeat the command once the ensemble's new version serves");
-            record.replaceValue(Key.CANARY_SOURCE, "");
+            record.replaceValue(ImportRecord.Key.CANARY_SOURCE, "");
         }
         if (!digest.isEmpty()) {
             if (!digest.equals(edited.getCanaryDigest())) {
                 edited.setCanaryDigest(digest).setCanaryPercent(0);
             }
-            record.replaceValue(Key.HELD_DIGEST, digest);
+            record.replaceValue(ImportRecord.Key.HELD_DIGEST, digest);
         } else if (releases) {
-            if (edited.getCanaryDigest().equals(record.getValue(Key.HELD_DIGEST)) && edited.getCanaryPercent() == 0) {
+            if (edited.getCanaryDigest().equals(record.getValue(ImportRecord.Key.HELD_DIGEST)) && edited.getCanaryPercent() == 0) {
                 edited.clearCanaryDigest();
             }
-            record.replaceValue(Key.HELD_DIGEST, "");
+            record.replaceValue(ImportRecord.Key.HELD_DIGEST, "");
         }
     }
 
@@ -233,7 +232,7 @@ final class VersionChange {
         Integer maxBatchSize = source.maxBatchSize();
         // The configuration says nothing about another version, which an operator may have activated.
         if (maxBatchSize != null && edited.getActiveDigest().equals(first.digest())) {
-            boolean changed = record.replaceValue(Key.MAX_BATCH_SIZE, maxBatchSize.toString());
+            boolean changed = record.replaceValue(ImportRecord.Key.MAX_BATCH_SIZE, maxBatchSize.toString());
             if (changed || (isActivating() && maxBatchSize > 0)) {
                 edited.setMaxBatchSize(maxBatchSize);
             }
