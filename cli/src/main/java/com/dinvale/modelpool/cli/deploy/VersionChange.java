@@ -109,7 +109,8 @@ final class VersionChange {
         if (!source.environmentOption().isEmpty()) {
             activeChanged |= record.replaceValue(ImportRecord.Key.ENVIRONMENT_OPTION, source.environmentOption());
         }
-        boolean canaryChanged = record.replaceValue(ImportRecord.Key.CANARY_SOURCE, second == null ? "" : second.formatSource());
+        boolean canaryChanged =
+                record.replaceValue(ImportRecord.Key.CANARY_SOURCE, second == null ? "" : second.formatSource());
         if (!recorded && isImportedByEarlierRelease()) {
             activeChanged = false;
             canaryChanged = second != null && !hasLabel(second);
@@ -191,7 +192,8 @@ final class VersionChange {
             }
             record.replaceValue(ImportRecord.Key.HELD_DIGEST, digest);
         } else if (releases) {
-            if (edited.getCanaryDigest().equals(record.getValue(ImportRecord.Key.HELD_DIGEST)) && edited.getCanaryPercent() == 0) {
+            if (edited.getCanaryDigest().equals(record.getValue(ImportRecord.Key.HELD_DIGEST))
+                    && edited.getCanaryPercent() == 0) {
                 edited.clearCanaryDigest();
             }
             record.replaceValue(ImportRecord.Key.HELD_DIGEST, "");
