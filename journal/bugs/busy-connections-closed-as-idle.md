@@ -6,6 +6,7 @@
 
 **Cause.** The idle timeout of 1 s also ran while the `ReadScheduler` left the request unread in its socket.
 
-**Fix.** The timeout restarts while a connection is throttled, and when it resumes.
+**Fix.** The timeout restarts while a connection is throttled, and when it resumes. That alone left 410 such requests on an overloaded machine, so a connection with unread
+bytes in its socket is not closed either.
 
-**Test.** `CallerLimitsTest.throttledConnectionIsNotIdle`.
+**Test.** `CallerLimitsTest.throttledConnectionIsNotIdle` and `connectionWithAnUnreadRequestIsNotIdle`.

@@ -79,6 +79,16 @@ public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
         }
     }
 
+    /** Whether bytes wait in the socket of {@code channel}, and its thread is going to read them. */
+    public static boolean isReadDue(Channel channel) {
+        if (!channel.isActive() || !channel.config().isAutoRead()) {
+            return false;
+        }
+        SocketTimestamps timestamps = SocketTimestamps.getForCurrentThread();
+        timestamps.peekAgeNanos((EpollSocketChannel) channel, 1);
+        return timestamps.getPeekedBytes() > 0;
+    }
+
     /** Returns the size of the next read, at most {@code maxBytes}. */
     private int prepareRead(int maxBytes) {
         long nowNanos = System.nanoTime();

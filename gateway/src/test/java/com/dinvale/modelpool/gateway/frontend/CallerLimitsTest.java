@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.gateway.frontend.RawGrpcClient.createRequest
 import static com.dinvale.modelpool.gateway.frontend.RawGrpcClient.frameMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.Outcome;
@@ -268,6 +269,21 @@ class CallerLimitsTest {
         fixture.visitConnections(connection -> connection.setThrottled(false));
 
         assertThat(client.readResponse(streamId).trailers()).containsEntry("grpc-status", "0");
+    }
+
+    @Test
+    void connectionWithAnUnreadRequestIsNotIdle() throws IOException {
+        callPath("/v2/health/live", "", OTHER_KEY);
+        fixture.waitUntilIdle();
+
+        fixture.visitConnections(connection -> {
+            connection.sweep(System.nanoTime());
+            assertThatCode(this::startGrpcMetadataCall).doesNotThrowAnyException();
+
+            connection.sweep(System.nanoTime() + Duration.ofHours(1).toNanos());
+        });
+
+        assertThat(client.readResponse(/* streamId= */ 3).trailers()).containsEntry("grpc-status", "0");
     }
 
     @Test

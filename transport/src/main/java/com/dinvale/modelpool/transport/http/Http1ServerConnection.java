@@ -294,7 +294,8 @@ public final class Http1ServerConnection extends HttpRequestDecoder implements S
             active = false;
             lastActiveNanos = nowNanos;
         } else if (nowNanos - lastActiveNanos
-                > (idle ? idleTimeoutNanos : Math.min(idleTimeoutNanos, transferTimeoutNanos))) {
+                        > (idle ? idleTimeoutNanos : Math.min(idleTimeoutNanos, transferTimeoutNanos))
+                && !ArrivalTimes.isReadDue(channel)) {
             channel.close();
         }
     }

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.transport.http;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.http2.Http2Endpoint;
+import com.dinvale.modelpool.transport.ArrivalTimes;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -327,7 +328,7 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
         if (active) {
             active = false;
             lastActiveNanos = nowNanos;
-        } else if (nowNanos - lastActiveNanos > timeoutNanos) {
+        } else if (nowNanos - lastActiveNanos > timeoutNanos && !ArrivalTimes.isReadDue(channel)) {
             channel.close();
         }
     }
