@@ -12,3 +12,6 @@ it uses the given one. Addresses in the gateways' directory would not have helpe
 **Test.** `ConnectorTest` covers the spellings only.
 
 **Cost.** Up to one lookup a second for a gateway that is being dialled. A name of fewer than five letters repeats its spellings within the 30 s.
+
+**Still open.** The check that found it still fails, with the same 13 s. It takes its names from `-Djdk.net.hosts.file`, and that resolver of the JDK matches the exact
+spelling, so the client falls back to the cached name. The system's resolver ignores the case, but no rolling restart was run with it.
