@@ -1,4 +1,4 @@
-# The Java client kept the old addresses of restarted gateways
+# The Java client keeps the old addresses of restarted gateways
 
 **Found by** a model-run test of the clients.
 
@@ -6,12 +6,10 @@
 
 **Cause.** The JVM caches an address for 30 s. Nodes turn that off, but a library must not change its application's settings.
 
-**Fix.** The cache is keyed by a name's exact spelling, and resolvers ignore its case, so `Connector` changes the case once a second. If that spelling does not resolve,
-it uses the given one. Addresses in the gateways' directory would not have helped a client that reaches none, and `getaddrinfo` needs native access.
+**Failed attempt.** The cache is keyed by a name's exact spelling, and DNS ignores its case, so commit d205e264 changed the case once a second. The check that found the
+bug still failed, because it takes its names from `-Djdk.net.hosts.file`, whose resolver matches the exact spelling. Nothing showed that the change helps with another resolver, so it was removed.
 
-**Test.** `ConnectorTest` covers the spellings only.
+**Not tried.** Netty's DNS resolver, which has a cache of its own but bypasses the system's configuration. Each gateway's present address in the gateways' directory, which
+helps only while the client still reaches one.
 
-**Cost.** Up to one lookup a second for a gateway that is being dialled. A name of fewer than five letters repeats its spellings within the 30 s.
-
-**Still open.** The check that found it still fails, with the same 13 s. It takes its names from `-Djdk.net.hosts.file`, and that resolver of the JDK matches the exact
-spelling, so the client falls back to the cached name. The system's resolver ignores the case, but no rolling restart was run with it.
+**Still open.** An application avoids it with the security property `networkaddress.cache.ttl=1`.

@@ -25,9 +25,6 @@ public final class Connector {
     /** Netty's default of 64 KiB would split a large request into many small writes. */
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(256 << 10, 512 << 10);
 
-    /** For how long the connections to one host share a lookup. */
-    private static final long SPELLING_PERIOD_NANOS = 1_000_000_000;
-
     private record Target(
             InetSocketAddress address, @Nullable SslContext tlsContext) {}
 
@@ -68,34 +65,11 @@ public final class Connector {
     }
 
     private Target resolveTarget(Address address) {
-        String spelling = varyCase(address.host(), System.nanoTime() / SPELLING_PERIOD_NANOS);
-        InetSocketAddress resolved = new InetSocketAddress(spelling, address.port());
-        if (resolved.isUnresolved()) {
-            resolved = new InetSocketAddress(address.host(), address.port());
-        }
+        InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
         if (resolved.isUnresolved()) {
             throw new OperationFailedException("the host does not resolve");
         }
         return new Target(resolved, tlsContexts == null ? null : tlsContexts.get());
-    }
-
-    /**
-     * Returns {@code host} with the case of its letters taken from the bits of {@code periodIndex}. The JVM caches an address for
-     * 30 s by its exact spelling, and a library must not change that setting of its application. Resolvers ignore the case, so a
-     * new spelling finds a gateway that has restarted at another address.
-     */
-    static String varyCase(String host, long periodIndex) {
-        char[] letters = host.toCharArray();
-        long remainingBits = periodIndex;
-        for (int index = 0; index < letters.length; index++) {
-            if (letters[index] < 0x80 && Character.isLetter(letters[index])) {
-                letters[index] = (remainingBits & 1) == 0
-                        ? Character.toLowerCase(letters[index])
-                        : Character.toUpperCase(letters[index]);
-                remainingBits >>>= 1;
-            }
-        }
-        return new String(letters);
     }
 
     private Bootstrap createBootstrap(
