@@ -24,8 +24,19 @@ final class DeclaredOutputs {
         entries.forEach(entry -> entriesByName.put(entry.name(), entry));
     }
 
-    /** An output that is not declared is passed on as it is. */
-    void writeOutputs(List<Tensor> outputs, byte[] parameterRecords, Model.OutputSink sink) {
+    /** Returns the size of the first dimension of the first of {@code inputs} that has one, or else 1. */
+    static long countRows(List<Tensor> inputs) {
+        for (Tensor input : inputs) {
+            long[] shape = input.getShape();
+            if (shape.length > 0) {
+                return shape[0];
+            }
+        }
+        return 1;
+    }
+
+    /** An output that is not declared is passed on as it is. {@code rowCount} is that of the request. */
+    void writeOutputs(List<Tensor> outputs, long rowCount, byte[] parameterRecords, Model.OutputSink sink) {
         if (entriesByName.isEmpty()) {
             sink.writeOutputs(outputs, parameterRecords);
             return;
@@ -34,13 +45,13 @@ final class DeclaredOutputs {
             List<Tensor> converted = new ArrayList<>(outputs.size());
             for (Tensor output : outputs) {
                 Signature.Entry entry = entriesByName.get(output.getName());
-                converted.add(entry == null ? output : convertOutput(output, entry, arena));
+                converted.add(entry == null ? output : convertOutput(output, entry, rowCount, arena));
             }
             sink.writeOutputs(converted, parameterRecords);
         }
     }
 
-    private static Tensor convertOutput(Tensor output, Signature.Entry entry, Arena arena) {
+    private static Tensor convertOutput(Tensor output, Signature.Entry entry, long rowCount, Arena arena) {
         long[] actual = output.getShape();
         // Servers list an empty shape if they do not know the rank.
         boolean hasShape = entry.shape().isEmpty() || entry.acceptsShape(actual);
@@ -48,7 +59,7 @@ final class DeclaredOutputs {
         if (hasShape && hasDataType) {
             return output;
         }
-        long[] shape = hasShape ? actual : fitShape(actual, entry);
+        long[] shape = hasShape ? actual : fitShape(actual, entry, rowCount);
         if (shape == null
                 || (!hasDataType && (output.getDataType() == DataType.BYTES || entry.dataType() == DataType.BYTES))) {
             throw new OperationFailedException("output '" + entry.name() + "' has datatype " + output.getDataType()
@@ -62,24 +73,30 @@ final class DeclaredOutputs {
                 hasDataType ? output.getData() : convertElements(output, entry.dataType(), arena));
     }
 
-    /** Returns {@code actual} with dimensions of size 1 added or removed, or null if {@code entry} accepts no such shape. */
-    private static long @Nullable [] fitShape(long[] actual, Signature.Entry entry) {
+    /**
+     * Returns {@code actual} with dimensions of size 1 added or removed, or null if {@code entry} accepts no such shape. If it
+     * accepts several, the result is the first with {@code rowCount} rows, or null.
+     */
+    private static long @Nullable [] fitShape(long[] actual, Signature.Entry entry, long rowCount) {
         int rank = entry.shape().size();
         List<Long> sizes = new ArrayList<>(Arrays.stream(actual).boxed().toList());
         while (sizes.size() > rank && sizes.contains(1L)) {
             sizes.remove(sizes.lastIndexOf(1L));
         }
-        // The first dimension counts rows, so it stays the first if it can.
+        List<long[]> candidates = new ArrayList<>();
         for (int offset = 0; offset + sizes.size() <= rank; offset++) {
             long[] shape = new long[rank];
             for (int index = 0; index < rank; index++) {
                 shape[index] = index >= offset && index < offset + sizes.size() ? sizes.get(index - offset) : 1;
             }
-            if (entry.acceptsShape(shape)) {
-                return shape;
+            if (entry.acceptsShape(shape) && candidates.stream().noneMatch(each -> Arrays.equals(each, shape))) {
+                candidates.add(shape);
             }
         }
-        return null;
+        return candidates.stream()
+                .filter(shape -> candidates.size() == 1 || shape[0] == rowCount)
+                .findFirst()
+                .orElse(null);
     }
 
     private static ByteBuffer convertElements(Tensor output, DataType target, Arena arena) {

@@ -187,7 +187,7 @@ final class ProgramModel implements Model {
             if (response.status() == 200) {
                 program.recordResult();
             }
-            writeResult(response, sink, arena);
+            writeResult(response, DeclaredOutputs.countRows(request.tensors()), sink, arena);
         } catch (IOException e) {
             control.throwIfCancelled();
             // The gateway must learn that this request was running when the program died.
@@ -251,7 +251,7 @@ final class ProgramModel implements Model {
         return response;
     }
 
-    private void writeResult(HttpConnection.Response response, OutputSink sink, Arena arena) {
+    private void writeResult(HttpConnection.Response response, long rowCount, OutputSink sink, Arena arena) {
         ByteBuffer body = response.body();
         if (response.status() == 400 || response.status() == 422) {
             throw new InvalidInputException("the model rejects the inputs: " + readError(body));
@@ -271,7 +271,7 @@ final class ProgramModel implements Model {
             throw new OperationFailedException(
                     "the program's response is malformed: " + BoundedJsonReader.describeError(e), e);
         }
-        declaredOutputs.writeOutputs(result.outputs(), parameterRecords, sink);
+        declaredOutputs.writeOutputs(result.outputs(), rowCount, parameterRecords, sink);
     }
 
     /** Returns the protocol's {@code error}, or else the start of the body. */

@@ -38,6 +38,9 @@ final class PythonInterpreters {
     /** What all interpreters share. */
     private final long sharedBytes;
 
+    /** What an interpreter needs beyond its later size while it loads the model itself. */
+    private final long loadBytes;
+
     /** The last one has the warmest caches. */
     private final Deque<PythonInterpreter> idle = new ArrayDeque<>();
 
@@ -55,6 +58,9 @@ final class PythonInterpreters {
     private long measuredNanos;
     private int maxCount;
 
+    /** How many interpreters of the mean size fit in {@link #loadBytes}. */
+    private long loadWeight;
+
     /** Returns once the first interpreter has loaded the model. The worker bounds that time. */
     PythonInterpreters(Program program, Path socket, int slotCount) throws IOException {
         this.program = program;
@@ -69,7 +75,12 @@ final class PythonInterpreters {
         }
         idle.add(first);
         live.add(first);
-        sharedBytes = metadata.get("forked").getAsBoolean() ? program.measureProportionalBytes() : 0;
+        boolean forked = metadata.get("forked").getAsBoolean();
+        sharedBytes = forked ? program.measureProportionalBytes() : 0;
+        String status = first.readStatus();
+        loadBytes = forked
+                ? 0
+                : Math.max(0, ProcessTree.parseBytes(status, "VmHWM") - ProcessTree.parseBytes(status, "VmRSS"));
     }
 
     private static UnixSocket connectFirst(String socketPath) {
@@ -86,14 +97,18 @@ final class PythonInterpreters {
         return metadata;
     }
 
-    /** Returns how many interpreters of the present mean size fit in three quarters of the memory that they do not share. */
+    /**
+     * Returns how many interpreters of the present mean size fit in three quarters of the memory that the shared part and one
+     * load leave.
+     */
     synchronized int getMaxCount() {
         boolean outdated = live.size() >= maxCount && System.nanoTime() - measuredNanos > REMEASURE_NANOS;
         if (live.size() > measuredCount || (outdated && !live.isEmpty())) {
             measuredNanos = System.nanoTime();
             measuredCount = live.size();
             long eachBytes = Math.max(MIN_FORK_BYTES, (program.measureProportionalBytes() - sharedBytes) / live.size());
-            long availableBytes = (ProcessMemory.getBudgetBytes() - sharedBytes) / 4 * 3;
+            long availableBytes = (ProcessMemory.getBudgetBytes() - sharedBytes - loadBytes) / 4 * 3;
+            loadWeight = (loadBytes + eachBytes / 2) / eachBytes;
             maxCount = Math.clamp(availableBytes / eachBytes, 1, slotCount + MAX_WAITING_COUNT);
         }
         return maxCount;
@@ -111,8 +126,7 @@ final class PythonInterpreters {
                 if (failureCount > knownFailureCount) {
                     throw new OperationFailedException("a further interpreter has not started: " + startFailure);
                 }
-                // A caller keeps its interpreter until it has a slot again, which may be the one of this request.
-                if (waiterCount > startingCount && (callerCount > 0 || live.size() + startingCount < getMaxCount())) {
+                if (waiterCount > startingCount && canStartInterpreter()) {
                     startingCount++;
                     Thread.ofPlatform().name("interpreter-start").daemon().start(this::startInterpreter);
                 }
@@ -123,6 +137,15 @@ final class PythonInterpreters {
         } finally {
             waiterCount--;
         }
+    }
+
+    private boolean canStartInterpreter() {
+        // A caller keeps its interpreter until it has a slot again, which may be the one of the waiting request.
+        if (startingCount == 0 && callerCount >= live.size()) {
+            return true;
+        }
+        int countLimit = getMaxCount();
+        return live.size() + startingCount * (1 + loadWeight) < countLimit;
     }
 
     private void startInterpreter() {

@@ -30,6 +30,9 @@ final class PythonModel implements Model {
         /** Returns when only the frames of the last request remain. */
         void beginExchange(PythonInterpreter interpreter) throws IOException;
 
+        /** Returns how many rows the running request has. */
+        long getRowCount();
+
         /** Returns whether the outcome of that request will be used. */
         default boolean isNeeded() {
             return true;
@@ -38,10 +41,17 @@ final class PythonModel implements Model {
 
     /** Drops its request once that is sent, because the heap has no space for the texts of all requests that may wait. */
     private static final class SingleExchange implements Exchange {
+        private final long rowCount;
         private PythonInterpreter.@Nullable Request request;
 
         SingleExchange(PythonInterpreter.Request request) {
             this.request = request;
+            rowCount = DeclaredOutputs.countRows(request.inputs());
+        }
+
+        @Override
+        public long getRowCount() {
+            return rowCount;
         }
 
         long getFrameBytes() {
@@ -188,7 +198,8 @@ final class PythonModel implements Model {
     private void runExchange(Exchange exchange, long inputBytes, RequestControl control, OutputSink sink) {
         PythonInterpreter interpreter = interpreters.acquireInterpreter(control);
         try {
-            writeOutcome(exchangeFrames(interpreter, exchange, inputBytes, control), sink);
+            PythonInterpreter.Frame frame = exchangeFrames(interpreter, exchange, inputBytes, control);
+            writeOutcome(frame, exchange.getRowCount(), sink);
         } finally {
             interpreters.releaseInterpreter(interpreter);
         }
@@ -278,11 +289,11 @@ final class PythonModel implements Model {
         context.relayResults(callCount, interpreter);
     }
 
-    void writeOutcome(PythonInterpreter.Frame frame, OutputSink sink) {
+    void writeOutcome(PythonInterpreter.Frame frame, long rowCount, OutputSink sink) {
         switch (frame.kind()) {
             case PythonInterpreter.RESULT ->
                 declaredOutputs.writeOutputs(
-                        decodeOutputs(frame), PythonMessages.decodeParameters(frame.decodeText()), sink);
+                        decodeOutputs(frame), rowCount, PythonMessages.decodeParameters(frame.decodeText()), sink);
             case PythonInterpreter.INVALID_INPUT -> throw new InvalidInputException(frame.decodeText());
             case PythonInterpreter.DEPENDENCY_FAILED -> throw new DependencyFailedException(frame.decodeText());
             case PythonInterpreter.OUT_OF_MEMORY -> throw new OutOfMemoryError();

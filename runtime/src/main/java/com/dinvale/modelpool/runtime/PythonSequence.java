@@ -41,13 +41,18 @@ final class PythonSequence implements PythonModel.Exchange, Model.OutputSink {
             ended = interpreter.waitForFrame(POLL_MILLIS);
             for (PythonInterpreter.Frame reply : interpreter.readEarlyReplies()) {
                 try {
-                    model.writeOutcome(reply, this);
+                    model.writeOutcome(reply, getRowCount(), this);
                 } catch (RuntimeException | OutOfMemoryError e) {
                     setError(e);
                 }
                 needed = members.get(++runningIndex).tryStart(control);
             }
         }
+    }
+
+    @Override
+    public long getRowCount() {
+        return DeclaredOutputs.countRows(requests.get(runningIndex).inputs());
     }
 
     @Override

@@ -18,12 +18,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DeclaredOutputsTest {
     private static String convertOutput(
-            Tensor output, DataType type, List<Long> shape, Function<Tensor, String> formatter) {
+            Tensor output, DataType type, List<Long> shape, long rowCount, Function<Tensor, String> formatter) {
         List<String> texts = new ArrayList<>();
         try {
             new DeclaredOutputs(List.of(new Signature.Entry("y", type, shape, true)))
                     .writeOutputs(
                             List.of(output),
+                            rowCount,
                             ParameterRecords.NONE,
                             (outputs, _) -> texts.add(formatter.apply(outputs.getFirst())));
         } catch (OperationFailedException e) {
@@ -76,6 +77,7 @@ class DeclaredOutputsTest {
                 new Tensor("y", source, new long[] {1}, data),
                 target,
                 List.of(-1L),
+                1,
                 tensor -> NumericElements.isFloatingPoint(target)
                         ? Double.toString(NumericElements.readDouble(target, tensor.getData(), 0))
                         : NumericElements.formatInteger(target, NumericElements.readLong(target, tensor.getData(), 0)));
@@ -85,19 +87,22 @@ class DeclaredOutputsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            []        | [-1]        | [1]
-            [3]       | [-1, 1]     | [3, 1]
-            [3]       | [-1, -1]    | [3, 1]
-            [3]       | [-1, 3]     | [1, 3]
-            [3, 1]    | [-1]        | [3]
-            [1, 1, 3] | [-1, -1]    | [1, 3]
-            [2, 3]    | []          | [2, 3]
-            [2, 3]    | [3, 2]      | error
-            [2, 3]    | [-1]        | error
-            [1, 2]    | [-1, 3]     | error
-            [1, 3]    | [-1, 1]     | error
+            []        | [-1]        | 3 | [1]
+            [3]       | [-1, 1]     | 3 | [3, 1]
+            [3]       | [-1, -1]    | 3 | [3, 1]
+            [3]       | [-1, -1]    | 1 | [1, 3]
+            [3]       | [-1, -1]    | 2 | error
+            [1]       | [-1, -1]    | 2 | [1, 1]
+            [3]       | [-1, 3]     | 3 | [1, 3]
+            [3, 1]    | [-1]        | 3 | [3]
+            [1, 1, 3] | [-1, -1]    | 3 | [1, 3]
+            [2, 3]    | []          | 3 | [2, 3]
+            [2, 3]    | [3, 2]      | 3 | error
+            [2, 3]    | [-1]        | 3 | error
+            [1, 2]    | [-1, 3]     | 3 | error
+            [1, 3]    | [-1, 1]     | 3 | error
             """)
-    void onlyDimensionsOfSizeOneAreAddedOrRemoved(String actual, String declared, String expected) {
+    void onlyDimensionsOfSizeOneAreAddedOrRemoved(String actual, String declared, long rowCount, String expected) {
         long[] shape = parseShape(actual);
         Tensor output = new Tensor("y", DataType.INT8, shape, ByteBuffer.allocate(Tensor.countElements("y", shape)));
 
@@ -105,6 +110,7 @@ class DeclaredOutputsTest {
                         output,
                         DataType.INT8,
                         Arrays.stream(parseShape(declared)).boxed().toList(),
+                        rowCount,
                         tensor -> Arrays.toString(tensor.getShape())))
                 .isEqualTo(expected);
     }

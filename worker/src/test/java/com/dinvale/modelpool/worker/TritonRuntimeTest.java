@@ -113,6 +113,25 @@ class TritonRuntimeTest extends ProgramFixture {
     }
 
     @Test
+    void noInstanceStartsIfItsInitializationWouldExceedTheMemory() throws IOException {
+        String source = SOURCE.formatted(
+                "self.table = np.ones(10_000_000); np.ones(20_000_000)",
+                "pb_utils.InferenceRequest(model_name='child', inputs=requests[0].inputs()).exec() and self.args['model_instance_name']");
+        worker.loadModel(createTritonModel(CONFIG, "1/model.py", source));
+        CompletableFuture<Reply> first = worker.sendRequest("model", createZeros("x", 1, 1));
+        Reply firstCall = takeChildCall();
+        waitUntil("the caller to release its slot", () -> worker.countBusySlots() == 0);
+
+        CompletableFuture<Reply> second = worker.sendRequest("model", createZeros("x", 1, 1));
+        worker.getLastMessageId();
+
+        assertThat(worker.countBusySlots()).isZero();
+        worker.answerChildCall(firstCall, "");
+        worker.answerChildCall(takeChildCall(), "");
+        assertThat(List.of(readText(first), readText(second))).containsOnly("m_0_0");
+    }
+
+    @Test
     void pythonModelGetsTheShapesAndLimitsOfItsConfiguration() throws IOException {
         String config = """
                 {'max_batch_size': 2, 'input': [
