@@ -14,23 +14,27 @@ another set: it omits ordered columns, and may name plain integers. The file doe
 | Pair the lists with `categorical_feature` if the counts agree (0.5.0) | It gave wrong answers, and refused every model with a `pandas.cut` column. |
 | Refuse at load unless the recorded ranges allow one pairing | A column of zeros and ones fits any list, so most ordinary models would be refused. |
 | Take the pairing that best fits the request | An unseen category in an ordinary model would select a wrong pairing. |
-| Use the ranges, then the request's datatypes and values, and refuse what stays open | This was chosen. |
+| Use the ranges, then the request's datatypes and values, and refuse what stays open | A default model with the categories 1 to 3 beside a count refused 43 of 100 training rows. A count just above its range selected the wrong column in 8 of 8 requests. In a batch, one caller's row could decide another's encoding. |
+| Prefer the column whose range is exactly the list's codes | It is wrong if the training data lacked the last category and a count has that range. It was not built. |
+| Use the ranges and the request's datatypes, never its values | This was chosen. |
 
-Text columns decide the pairing. With numbers, LightGBM's default pairing is used unless another explains the request as well. Then the
-request is refused, and the message says to send the category columns as text. That can hit an ordinary model, such as one with the
-categories 1 and 2 beside a flag, for the row (1, 1). A refusal was preferred to a guess.
+The pairing is a function of the file and of which inputs are text. Text columns decide it if they match the lists. Otherwise it is the only pairing
+that the ranges allow, or else LightGBM's default one: the categorical features, with any text columns. If none applies, every request of
+that form is refused, and the message says to send the category columns as text. The load succeeds, so that text remains possible.
+The cost is that an ordered column of numbers beside a flag needs text. Release 0.5.0 did not load such a model.
 
-The first version fell back to the default pairing whenever no pairing explained a request. Seven seeds passed, but 140 showed wrong answers for
-ordered categories that the request's datatype had rounded. It now refuses if any other column has a category outside its range.
-
-One guess remains. If a model was not trained with the default pairing, the request may happen to fit the default one better, because it has
-values that the training data lacked, or because the training data lacked the first or last value of an ordered column. Text avoids that too.
+One assumption remains. A model with an ordered column and a plain column of codes as its `categorical_feature` can have the same
+file as a default model, so no rule serves both. The default is far more common, and 0.5.0 served it. Values can still refuse a row: if
+the assumed column has no category, and another has one that is outside its own range. With small integers, such a model can get a wrong answer unless it gets text.
 
 ## Boosters inside other models
 
 A booster that was fitted on category columns needs them again, but a pipeline may create them itself, from other values. Following each
 wrapper's structure would fail on the user's own classes. Both libraries reject plain columns where they expect categories, so the adapter
 first passes the plain data frame, and after an error one with the boosters' categories. Such a model pays for a failed call in each request.
+
+A wrapper that records no column names first got its booster's, which swapped the columns of a pipeline that builds the data frame from an array.
+The load now sends one array through the model, and uses the booster's names only if the booster receives an array.
 
 ## Interrupted calls
 

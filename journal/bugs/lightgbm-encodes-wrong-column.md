@@ -4,7 +4,7 @@ Found by a model-run comparison with the libraries: a model with an ordered cate
 
 **Cause.** The lists of categories were paired with the categorical features whenever their numbers were equal.
 
-**Fix.** The pairing must agree with the model's ranges and the request's values, or the request is refused ([design](../python-adapter-answers.md)).
+**Fix.** The pairing must agree with the model's ranges and the request's datatypes, or the request is refused ([design](../python-adapter-answers.md)).
 
 **Cost.** A request can be refused if small integers are categories, until it sends those as text.
 

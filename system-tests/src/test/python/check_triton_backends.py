@@ -74,6 +74,17 @@ def check_classifiers():
                 assert_close(run_forest(booster, features, output_class="false"), probabilities[:, 1])
 
 
+def check_one_versus_all():
+    dataset = lightgbm.Dataset(features, (features[:, 0] * 3).astype(int))
+    booster = lightgbm.train(
+        {"objective": "multiclassova", "num_class": 3, "verbose": -1, "num_threads": 1}, dataset, 5
+    )
+    assert_close(
+        run_forest(booster, features, 3, is_classifier="true", predict_proba="true"), booster.predict(features)
+    )
+    assert_close(run_forest(booster, features, is_classifier="true"), booster.predict(features).argmax(axis=1))
+
+
 def check_category_codes():
     codes = generator.integers(0, 3, len(features))
     frame = pandas.DataFrame({"tier": pandas.Categorical(codes + 1), "amount": features[:, 0]})
@@ -119,6 +130,7 @@ def check_torchscript_names():
 
 
 check_classifiers()
+check_one_versus_all()
 check_category_codes()
 check_torchscript_names()
 print("all outputs match")

@@ -135,20 +135,16 @@ def split_columns(frame, random, as_text=False):
     return inputs
 
 
-def check_table(label, model, frame, compute_outputs, random, is_default=True):
-    """Sends the rows of `frame` in each documented form. `is_default` is false if LightGBM has other categorical features."""
-    causes = [AMBIGUOUS_COLUMNS] if "lightgbm" in label else []
+def check_table(label, model, frame, compute_outputs, random, features="auto"):
+    """Sends the rows of `frame` in each documented form. `features` is LightGBM's `categorical_feature`."""
+    names = list(frame.select_dtypes("category"))
+    features = [name for name in names if not frame[name].cat.ordered] if features == "auto" else features
+    causes = [AMBIGUOUS_COLUMNS] if "lightgbm" in label and features != names else []
     for start, end in ((0, 40), (40, 41), (41, 42), (42, 43)):
         rows = frame[start:end]
         expected = compute_outputs(rows)
         check_request(f"{label}, text", model, split_columns(rows, random, as_text=True), expected)
-        check_request(
-            f"{label}, columns",
-            model,
-            split_columns(rows, random),
-            expected,
-            [] if start == 0 and is_default else causes,
-        )
+        check_request(f"{label}, columns", model, split_columns(rows, random), expected, causes)
         for dtype in [] if {"text", "digits"} & set(frame) else [np.float32, np.float64]:
             matrix = np.column_stack([np.asarray(rows[name], dtype) for name in rows])
             rounded = rows.assign(**{"total amount": rows["total amount"].astype(dtype).astype(np.float64)})
@@ -214,7 +210,7 @@ def check_boosters(seed):
                 frame,
                 lambda rows, each=booster: {"predict": each.predict(rows)},
                 random,
-                is_default=features == "auto",
+                features,
             )
         scaler = make_column_transformer((FunctionTransformer(np.negative), ["total amount"]), remainder="passthrough")
         wrappers = {
@@ -251,12 +247,64 @@ def check_ordered_categories():
             check_request("ordered, text", model, split_columns(rows, random, as_text=True), expected)
 
 
+def check_small_categories():
+    """A plain column has the values of the category column. Each row is sent alone, and with all others."""
+    random = np.random.default_rng(0)
+    for is_ordered, maximum in itertools.product([False, True], [3, 4]):
+        dtype = pandas.CategoricalDtype([1, 2, 3, 4, 5], is_ordered)
+        frame = pandas.DataFrame(random.integers([1, 0], [6, maximum + 1], (ROW_COUNT, 2)), columns=["rating", "count"])
+        dataset = lightgbm.Dataset(frame.astype({"rating": dtype}), frame["rating"] * 100 + frame["count"])
+        model = load_pickle(booster := lightgbm.train({"verbose": -1}, dataset, 5))
+        frame = pandas.DataFrame(itertools.product(range(1, 6), range(7)), columns=frame.columns).astype(
+            {"rating": dtype}
+        )
+        for rows in [frame, *(frame[index : index + 1] for index in range(len(frame)))]:
+            label, expected = f"small categories, ordered {is_ordered}", {"predict": booster.predict(rows)}
+            check_request(label, model, split_columns(rows, random), expected, [AMBIGUOUS_COLUMNS] * is_ordered)
+            check_request(f"{label}, text", model, split_columns(rows, random, as_text=True), expected)
+
+
+def reorder_columns(matrix):
+    return cast_categories(pandas.DataFrame(matrix, columns=["store", "amount"]), ["store"])[["amount", "store"]]
+
+
+def slice_columns(matrix):
+    return pandas.DataFrame({"store": pandas.Categorical(matrix[:, 0]), "amount": matrix[:, 1]})
+
+
+class UnnamedWrapper(BaseEstimator):
+    """Passes its data frame on, and records only the number of columns."""
+
+    def __init__(self, inner):
+        self.inner, self.n_features_in_ = inner, inner.n_features_in_
+
+    def predict(self, rows):
+        return self.inner.predict(rows)
+
+
+def check_unnamed_columns():
+    random = np.random.default_rng(0)
+    matrix = np.column_stack([random.integers(1, 6, ROW_COUNT), random.uniform(0, 100, ROW_COUNT)])
+    targets = matrix[:, 0] % 2 * 100 + matrix[:, 1]
+    for function in (reorder_columns, slice_columns):
+        pipeline = make_pipeline(FunctionTransformer(function), lightgbm.LGBMRegressor(n_estimators=3, verbose=-1))
+        expected = {"predict": pipeline.fit(matrix, targets).predict(matrix[:9])}
+        check_request(function.__name__, load_pickle(pipeline), {"x": matrix[:9]}, expected)
+    frame = pandas.DataFrame({"store": pandas.Categorical(matrix[:, 0].astype(int)), "amount": matrix[:, 1]})
+    for inner in (
+        lightgbm.LGBMRegressor(n_estimators=3, verbose=-1),
+        xgboost.XGBRegressor(n_estimators=3, enable_categorical=True),
+    ):
+        wrapper = UnnamedWrapper(inner.fit(frame, targets))
+        check_request("unnamed wrapper", load_pickle(wrapper), {"x": matrix[:9]}, {"predict": inner.predict(frame[:9])})
+
+
 class StepCounter(BaseEstimator):
     """Its attributes have the names of scikit-learn's, but other meanings."""
 
     def __init__(self):
         self.steps, self.inner = 3, RatioStep()
-        self.inner.feature_names_in_ = None
+        self.feature_names_in_ = self.inner.feature_names_in_ = None
 
     def predict(self, rows):
         return rows[:, 0] * self.steps
@@ -436,6 +484,8 @@ def check_torchscript(seed):
 
 
 check_ordered_categories()
+check_small_categories()
+check_unnamed_columns()
 for each_seed in range(seed_count):
     check_boosters(each_seed)
 for each_seed in range(1 + seed_count // 20):

@@ -2,11 +2,15 @@
 
 from __future__ import annotations
 
+import contextlib
+import functools
 import gc
 import sys
 import types
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
+
+import numpy as np
 
 from modelpool.categories import Categories, needs_fp64, read_xgboost_categories
 from modelpool.lightgbm_categories import read_lightgbm_categories
@@ -83,4 +87,26 @@ def get_column_names(model: Any) -> list[str]:
         return list(model.feature_name()) if model.pandas_categorical is not None else []
     if is_instance(model, "lightgbm", "LGBMModel") and not hasattr(model, "feature_names_in_"):
         return get_column_names(model.booster_)
-    return [str(name) for name in getattr(model, "feature_names_in_", [])]
+    names = getattr(model, "feature_names_in_", None)
+    return [] if names is None else [str(name) for name in names]
+
+
+def passes_array_to_booster(model: Any, method: Callable[[Any], Any], column_count: int) -> bool:
+    """Returns whether a booster within `model` gets an array if `method` gets one, and none gets a data frame.
+
+    A model that builds its booster's data frame itself may take other columns, or take them in another order.
+    """
+    arguments = []
+
+    def record_argument(predict: Callable[..., Any], data: Any, *others: Any, **keywords: Any) -> Any:
+        arguments.append(data)
+        return predict(data, *others, **keywords)
+
+    with contextlib.ExitStack() as stack, contextlib.suppress(Exception):
+        for part in list_objects(model):
+            for module_name, name in (("lightgbm", "predict"), ("xgboost", "inplace_predict")):
+                if is_instance(part, module_name, "Booster"):
+                    setattr(part, name, functools.partial(record_argument, getattr(part, name)))
+                    stack.callback(delattr, part, name)
+        method(np.zeros((1, column_count)))
+    return bool(arguments) and all(isinstance(each, np.ndarray) for each in arguments)

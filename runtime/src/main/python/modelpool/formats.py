@@ -18,7 +18,13 @@ import numpy as np
 
 from modelpool.categories import Categories, read_xgboost_categories
 from modelpool.context import Context
-from modelpool.estimators import get_column_names, inspect_model, is_booster_estimator, is_instance
+from modelpool.estimators import (
+    get_column_names,
+    inspect_model,
+    is_booster_estimator,
+    is_instance,
+    passes_array_to_booster,
+)
 from modelpool.lightgbm_categories import read_lightgbm_categories
 from modelpool.tables import call_with_frame, convert_outputs, create_matrix, select_matrix
 from modelpool.tensors import Array, Tensors, describe_tensor, get_datatype, get_dtype
@@ -165,9 +171,9 @@ def wrap_estimator(estimator: Any) -> LoadedModel:
     column_count = getattr(estimator, "n_features_in_", None)
     if not column_names and has_pandas:
         # A wrapper may not record the names that it passes on.
-        column_names = next(
-            (list(each.feature_names) for each in parts.categories if len(each.feature_names) == column_count), []
-        )
+        names = next((each.feature_names for each in parts.categories if len(each.feature_names) == column_count), [])
+        if names and passes_array_to_booster(estimator, next(iter(methods.values())), len(names)):
+            column_names = list(names)
     is_booster = is_booster_estimator(estimator)
     first_step = estimator.steps[0][1] if is_instance(estimator, "sklearn.pipeline", "Pipeline") else estimator
     takes_documents = hasattr(first_step, "build_analyzer")

@@ -2,7 +2,8 @@
 
 The model has a list of values for each category column of its data frame, in their order, but not their indexes. Its
 categorical features are only a hint: an ordered category column is not one, and a column of plain integers may be. So an
-assignment of lists to features must agree with the ranges that the model has recorded, and with the request's values.
+assignment of lists to features follows from the ranges that the model has recorded, and from which inputs are text. A
+request's values never select it.
 """
 
 from __future__ import annotations
@@ -15,16 +16,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from modelpool.categories import (
-    NO_CATEGORIES,
-    UNKNOWN_CODE,
-    Categories,
-    CategoryList,
-    Columns,
-    needs_fp64,
-    parse_number,
-)
+from modelpool.categories import NO_CATEGORIES, Categories, CategoryList, Columns, needs_fp64
 from modelpool.tensors import Array
+
+MAX_CACHED_ASSIGNMENT_COUNT = 16
 
 # For each list, the indexes of the features that it has in any assignment. Empty if there is no assignment.
 Options = list[list[int]]
@@ -40,9 +35,6 @@ class Feature(NamedTuple):
     def could_have_codes(self, code_count: int) -> bool:
         bounds = (self.minimum, self.maximum)
         return math.isnan(self.minimum) or all(bound.is_integer() and 0 <= bound < code_count for bound in bounds)
-
-    def has_all_codes(self, code_count: int) -> bool:
-        return self.is_categorical or (self.minimum, self.maximum) == (0, code_count - 1)
 
     def find_outliers(self, column: Array) -> Array:
         """Returns a mask of the values outside the range."""
@@ -86,8 +78,17 @@ def find_options(
     return found
 
 
-def is_unique(options: Options) -> bool:
-    return bool(options) and all(len(each) == 1 for each in options)
+def is_assignment(options: Options, indexes: list[int]) -> bool:
+    return (
+        bool(options) and len(indexes) == len(options) and all(index in each for index, each in zip(indexes, options))
+    )
+
+
+class Assignment(NamedTuple):
+    """The feature of each list. `alternatives` has the other features that the model's ranges allow for it."""
+
+    indexes: list[int]
+    alternatives: Options
 
 
 class ListLocator:
@@ -103,108 +104,57 @@ class ListLocator:
                 f"the model was fitted on {len(lists)} category columns, but fewer of its features have their codes;"
                 " write a class that passes it a data frame"
             )
-        # This is what LightGBM does by default with unordered category columns.
-        self.default_indexes = [index for index, feature in enumerate(features) if feature.is_categorical]
+        self.get_assignment = functools.lru_cache(MAX_CACHED_ASSIGNMENT_COUNT)(self.select_assignment)
 
     def locate_lists(self, columns: Columns) -> Sequence[int]:
-        if is_unique(self.options):
-            return [each[0] for each in self.options]
-        text_indexes = [index for index, column in enumerate(columns) if column is not None and column.dtype.hasobject]
-        if self.is_assignment(self.options, text_indexes):
-            return text_indexes
-        evidence = Evidence(self, columns)
-        possible = find_options(self.options, evidence.has_datatype, evidence.is_numeric)
-        if not possible:
-            raise ValueError(
-                f"the model has {len(self.lists)} category columns, whose values start with"
-                f" {[each.values[:1] for each in self.lists]}; send each column as its own input, with text only for those"
-            )
-        # In these assignments, the request has no value that the training data lacked.
-        familiar = find_options(possible, evidence.has_known_values, evidence.is_in_range)
-        usual = self.select_usual(familiar, evidence.is_in_range)
-        if self.is_assignment(possible, self.default_indexes):
-            if self.is_assignment(familiar, self.default_indexes) and self.has_one_encoding(usual):
-                return self.default_indexes
-            if not familiar and not evidence.suggests_other_column(possible, self.default_indexes):
-                return self.default_indexes
-        elif familiar:
-            for options in (familiar, usual):
-                if self.has_one_encoding(options):
-                    return [each[0] for each in options]
-        elif is_unique(usual := self.select_usual(possible, evidence.is_numeric)):
-            return [each[0] for each in usual]
-        if is_unique(possible):
-            return [each[0] for each in possible]
-        names = [self.names[index] for index in sorted({index for each in possible if len(each) > 1 for index in each})]
-        raise ValueError(
-            f"the model does not record which of {names} are category columns, and these values do not show it;"
+        assignment = self.get_assignment(tuple(None if each is None else each.dtype.hasobject for each in columns))
+        for position, (index, alternatives) in enumerate(zip(*assignment)):
+            self.reject_contradiction(self.lists[position], index, alternatives, columns)
+        return assignment.indexes
+
+    def select_assignment(self, text_flags: tuple[bool | None, ...]) -> Assignment:
+        """`text_flags` says for each feature whether its input is `BYTES`. It is None for one that is not an input."""
+        text_indexes = [index for index, is_text in enumerate(text_flags) if is_text]
+        if is_assignment(self.options, text_indexes):
+            return Assignment(text_indexes, [])
+        options = find_options(
+            self.options,
+            lambda position, index: not self.lists[position].has_text or text_flags[index] is not False,
+            lambda index: not text_flags[index],
+        )
+        if not options:
+            # A matrix of text has numbers too, and NaN stands for a missing text.
+            options, text_indexes = self.options, []
+        if all(len(each) == 1 for each in options):
+            return Assignment([each[0] for each in options], [])
+        # By default, LightGBM's categorical features are the unordered category columns.
+        indexes = [index for index, each in enumerate(self.features) if each.is_categorical or index in text_indexes]
+        if is_assignment(options, indexes):
+            return Assignment(indexes, [[index for index in each if index not in indexes] for each in options])
+        raise self.create_error({index for each in options if len(each) > 1 for index in each})
+
+    def reject_contradiction(
+        self, category_list: CategoryList, index: int, alternatives: list[int], columns: Columns
+    ) -> None:
+        """Refuses a row that has no category at `index`, but has one at an alternative, outside that feature's range."""
+        column = columns[index]
+        if column is None or not alternatives or category_list.has_text or column.dtype.hasobject:
+            return
+        # A request may have rounded the categories.
+        values = np.array([value for value in category_list.values if isinstance(value, (int, float))], np.float32)
+        is_unknown = ~np.isin(column.astype(np.float32), values)
+        for other_index in alternatives if is_unknown.any() else []:
+            other = columns[other_index]
+            if other is not None and not other.dtype.hasobject:
+                is_category = np.isin(other.astype(np.float32), values)
+                if (is_unknown & is_category & self.features[other_index].find_outliers(other)).any():
+                    raise self.create_error({index, other_index})
+
+    def create_error(self, indexes: set[int]) -> ValueError:
+        return ValueError(
+            f"the model does not record which of {[self.names[index] for index in sorted(indexes)]} are category columns;"
             " send each column as its own input, with BYTES for the category columns and for no other"
         )
-
-    def select_usual(self, options: Options, can_be_plain: Callable[[int], bool]) -> Options:
-        """Returns the assignments in which the training data had the first and last value of each ordered column."""
-        return find_options(
-            options,
-            lambda position, index: self.features[index].has_all_codes(len(self.lists[position].values)),
-            can_be_plain,
-        )
-
-    def is_assignment(self, options: Options, indexes: list[int]) -> bool:
-        return (
-            bool(options)
-            and len(indexes) == len(options)
-            and all(index in each for index, each in zip(indexes, options))
-        )
-
-    def has_one_encoding(self, options: Options) -> bool:
-        """The feature of a list does not matter if each of its values is its own code."""
-        return bool(options) and all(
-            len(indexes) == 1 or all(value == code for code, value in enumerate(each.values))
-            for indexes, each in zip(options, self.lists)
-        )
-
-
-class Evidence:
-    """What the values of one request say about their features. A column that is not the request's contradicts nothing."""
-
-    def __init__(self, locator: ListLocator, columns: Columns) -> None:
-        self.features, self.lists, self.columns = locator.features, locator.lists, columns
-        self.is_in_range = functools.cache(self.compute_is_in_range)
-
-    def has_datatype(self, position: int, index: int) -> bool:
-        column = self.columns[index]
-        return column is None or self.lists[position].accepts_datatype(column)
-
-    def is_numeric(self, index: int) -> bool:
-        column = self.columns[index]
-        return column is None or not column.dtype.hasobject or all(parse_number(text) is not None for text in column)
-
-    def has_known_values(self, position: int, index: int) -> bool:
-        column = self.columns[index]
-        if column is None:
-            return True
-        try:
-            return UNKNOWN_CODE not in self.lists[position].encode_column(str(index), column)
-        except ValueError:
-            # They may be rounded categories, which is reported if the column gets this list.
-            return True
-
-    def suggests_other_column(self, options: Options, indexes: list[int]) -> bool:
-        """Returns whether a column outside `indexes` has a category that would exceed its range as a plain number."""
-        pairs = [(position, index) for position, each in enumerate(options) for index in each if index not in indexes]
-        for position, index in pairs:
-            column = self.columns[index]
-            if column is not None and not self.is_in_range(index):
-                numbers = np.unique(column.astype(np.float64))
-                outliers = numbers[self.features[index].find_outliers(numbers)]
-                values = [value for value in self.lists[position].values if not isinstance(value, str)]
-                if np.isin(outliers.astype(np.float32), np.array(values, np.float32)).any():
-                    return True
-        return False
-
-    def compute_is_in_range(self, index: int) -> bool:
-        column = self.columns[index]
-        return column is None or (self.is_numeric(index) and not self.features[index].find_outliers(column).any())
 
 
 def read_lightgbm_categories(booster: Any) -> Categories:

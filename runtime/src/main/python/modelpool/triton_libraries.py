@@ -26,10 +26,19 @@ class XgboostForest:
         self.booster.set_param({"nthread": int(os.environ["MODELPOOL_THREADS"])})
         self.booster.feature_names = None
         self.column_count: int = self.booster.num_features()
-        self.class_count = int(json.loads(self.booster.save_config())["learner"]["learner_model_param"]["num_class"])
+        learner = json.loads(self.booster.save_config())["learner"]
+        self.class_count = int(learner["learner_model_param"]["num_class"])
+        self.predicts_labels: bool = learner["objective"]["name"] == "multi:softmax"
 
     def compute_scores(self, features: Array, raw: bool) -> Any:
         return self.booster.inplace_predict(features, predict_type="margin" if raw else "value")
+
+    def compute_probabilities(self, features: Array) -> Any:
+        scores = self.compute_scores(features, raw=self.predicts_labels)
+        if not self.predicts_labels:
+            return scores
+        scores = np.exp(scores - scores.max(axis=1, keepdims=True))
+        return scores / scores.sum(axis=1, keepdims=True)
 
 
 class LightgbmForest:
@@ -40,12 +49,11 @@ class LightgbmForest:
         self.column_count: int = self.booster.num_feature()
         self.class_count: int = self.booster.num_model_per_iteration()
 
-        # The raw score of a random forest is the sum of its trees, and every other score their mean.
-        is_averaged = "\naverage_output\n" in self.booster.model_to_string(num_iteration=1)
-        self.raw_divisor: int = self.booster.current_iteration() if is_averaged else 1
-
     def compute_scores(self, features: Array, raw: bool) -> Any:
-        return self.booster.predict(features, raw_score=raw) / (self.raw_divisor if raw else 1)
+        return self.booster.predict(features, raw_score=raw)
+
+    def compute_probabilities(self, features: Array) -> Any:
+        return self.booster.predict(features)
 
 
 class FilModel:
@@ -83,12 +91,11 @@ class FilModel:
         return {self.output_name: values.astype(np.float32).reshape(len(matrix), *self.row_shape)}
 
     def compute_values(self, features: Array) -> Array:
-        is_multiclass = self.forest.class_count > 1 and (self.is_classifier or self.returns_probabilities)
+        if self.forest.class_count > 1 and self.returns_probabilities:
+            return np.asarray(self.forest.compute_probabilities(features))
+        is_multiclass = self.forest.class_count > 1 and self.is_classifier
         scores: Array = self.forest.compute_scores(features, raw=is_multiclass)
-        if is_multiclass and self.returns_probabilities:
-            scores = np.exp(scores - scores.max(axis=1, keepdims=True))
-            scores /= scores.sum(axis=1, keepdims=True)
-        elif is_multiclass:
+        if is_multiclass:
             scores = scores.argmax(axis=1)
         elif self.is_classifier and not self.returns_probabilities:
             scores = scores.astype(np.float32) > self.threshold
