@@ -26,6 +26,8 @@ The cost is that an ordered column of numbers beside a flag needs text. Release 
 One assumption remains. A model with an ordered column and a plain column of codes as its `categorical_feature` can have the same
 file as a default model, so no rule serves both. The default is far more common, and 0.5.0 served it. Values can still refuse a row: if
 the assumed column has no category, and another has one that is outside its own range. With small integers, such a model can get a wrong answer unless it gets text.
+With 80 seeds, `compare_adapter.py` shows that for five models (seeds 7, 17, 39, 46 and 71), in 17 of 5,046 answers. Its random `categorical_feature` produces such
+models on purpose. The rule that used values gave no wrong answer for them, at the price of refusing default models.
 
 ## Boosters inside other models
 
