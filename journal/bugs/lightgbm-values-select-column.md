@@ -9,3 +9,6 @@ Found by a model-run retest of the adapter before its release: a count above its
 **Cost.** An ordered category of numbers must be sent as text if another column could have its codes.
 
 **Test.** `compare_adapter.py`, which `PythonModelsTest` runs.
+
+**Still open.** If `categorical_feature` names a plain column and omits a category column of small integers, the file can equal that of a default model. Numeric requests
+then get wrong answers, as in 0.5.0. `PythonModelsTest.lightGbmModelThatOmitsACategoryColumnGivesItsLibrarysAnswers` is expected to fail.

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +48,13 @@ class PythonModelsTest {
     @Test
     void adapterGivesTheLibrariesAnswersForGeneratedModels(@TempDir Path directory) {
         assertThat(runScript("compare_adapter.py", directory, SEED_COUNT)).contains("\n0 answers differ");
+    }
+
+    /** The next seed has a LightGBM model whose file equals that of a model with other category columns. */
+    @Test
+    @ExpectedFailure(journal = "lightgbm-values-select-column.md", message = "seed 7, lightgbm on")
+    void lightGbmModelThatOmitsACategoryColumnGivesItsLibrarysAnswers(@TempDir Path directory) {
+        assertThat(runScript("compare_adapter.py", directory, SEED_COUNT + 1)).contains("\n0 answers differ");
     }
 
     @Test
