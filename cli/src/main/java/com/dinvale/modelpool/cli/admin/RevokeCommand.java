@@ -10,7 +10,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 /** Revokes a digest. */
 @Command(
@@ -43,14 +42,7 @@ public final class RevokeCommand extends EditCommand {
         ModelPolicy.Builder edited = model.toBuilder().clearApproved().addAllApproved(remaining);
         if (remaining.size() < model.getApprovedCount()
                 && !ModelSchema.listDigests(edited.build()).contains(model.getActiveDigest())) {
-            JsonNode takeover =
-                    RolloutCommand.fetchRollout(client, model.getName()).path("takeover_version");
-            if (ModelSchema.listDigests(edited.build())
-                    .contains(takeover.path("digest").asString(""))) {
-                return RolloutCommand.activateVersion(edited.build(), takeover);
-            }
-            edited.setActiveDigest(
-                    remaining.isEmpty() ? "" : remaining.getLast().getDigest());
+            return RolloutState.fetchState(client, model.getName()).activateTakeover(edited.build());
         }
         return edited.build();
     }

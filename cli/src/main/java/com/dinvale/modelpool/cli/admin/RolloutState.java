@@ -1,9 +1,11 @@
 package com.dinvale.modelpool.cli.admin;
 
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.client.admin.AdminReply;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -45,6 +47,37 @@ public record RolloutState(JsonNode reply) {
 
     private boolean isHalted() {
         return reply.path("halted").asBoolean(false);
+    }
+
+    /** Returns whether the pool has the settings of {@code digest}, as the held canary or as a proven version. */
+    public boolean hasDefinition(String digest) {
+        return findVersion(digest) != null;
+    }
+
+    /**
+     * Returns {@code model}, whose active digest is no longer approved, with the last proven version that still is. Without one,
+     * the last approved digest is active, and does not inherit the batching of the revoked one.
+     */
+    ModelPolicy activateTakeover(ModelPolicy model) {
+        List<String> approved = ModelSchema.listDigests(model);
+        // A leader of release 0.5.0 reports only takeover_version.
+        JsonNode proven = Stream.concat(
+                        reply.path("proven_versions").valueStream(), Stream.of(reply.path("takeover_version")))
+                .filter(version -> approved.contains(version.path("digest").asString("")))
+                .reduce((_, later) -> later)
+                .orElse(null);
+        if (proven != null) {
+            return RolloutCommand.activateVersion(model, proven);
+        }
+        if (approved.isEmpty()) {
+            return model.toBuilder().clearActiveDigest().build();
+        }
+        JsonNode canary = findVersion(approved.getLast());
+        return model.toBuilder()
+                .setActiveDigest(approved.getLast())
+                .setMaxBatchSize(
+                        canary == null ? 0 : canary.path("max_batch_size").asInt(0))
+                .build();
     }
 
     /** Returns the definition of {@code digest} as the held canary or as a proven version, or null if it is neither. */

@@ -53,7 +53,8 @@ abstract class DeploymentCommand extends EditCommand {
     @Option(
             names = "--environment",
             paramLabel = "FILE|DIGEST",
-            description = "The packed environment of a Python model (default: that of the version that it replaces).")
+            description =
+                    "The packed environment of a Python model (default for a new version: that of the one that it replaces).")
     @Nullable
     String environment;
 
@@ -226,18 +227,37 @@ abstract class DeploymentCommand extends EditCommand {
                 .orElse(null);
     }
 
+    /** Packs a version's files again for another environment. */
+    interface Repacker {
+        String computeDigest(String environmentDigest) throws IOException;
+    }
+
+    /** Returns the environment for files that name none: their own if they are approved, else that of {@code targetDigest}. */
+    static String selectDefaultEnvironment(
+            ModelPolicy model, String targetDigest, String sourceDigest, Repacker repacker) throws IOException {
+        String inherited = Objects.requireNonNullElse(findEnvironment(model, targetDigest), "");
+        String approvedWith = findEnvironment(model, sourceDigest);
+        // The active digest differs from targetDigest only after a halt, which its environment may have caused.
+        if (approvedWith == null || approvedWith.equals(inherited) || sourceDigest.equals(model.getActiveDigest())) {
+            return inherited;
+        }
+        // The same files may be approved with both environments, and a repeated command must not switch back.
+        return findEnvironment(model, repacker.computeDigest(inherited)) != null ? inherited : approvedWith;
+    }
+
     private VersionChange.Source pushDeployment(
             AdminClient client, ArtifactStore store, Deployment deployment, List<TritonConfig.VersionedStep> steps)
             throws IOException {
         String name = deployment.name();
         String runtime = deployment.versions().getFirst().format().getRuntime();
         ModelPolicy current = Objects.requireNonNullElseGet(findModel(client, name), () -> createModel(name));
+        Path firstFile = deployment.versions().getFirst().file();
+        UploadSource firstSource = hashFile(firstFile);
         String environmentOption = "";
         String repositoryEnvironment = "";
         String environmentDigest = "";
         if (runtime.equals("python")) {
             RolloutState rollout = RolloutState.fetchState(client, name);
-            String previous = new ImportRecord(rollout.getImportRecord()).getValue(ImportRecord.Key.ENVIRONMENT);
             Path file = deployment.environment();
             if (environment != null) {
                 environmentOption = Digests.isDigest(environment)
@@ -251,16 +271,25 @@ abstract class DeploymentCommand extends EditCommand {
                 repositoryEnvironment = pushEnvironment(store, file, name);
                 environmentDigest = repositoryEnvironment;
             } else {
-                String inherited = Objects.requireNonNullElse(findEnvironment(current, rollout.getTargetDigest()), "");
+                String inherited = selectDefaultEnvironment(
+                        current,
+                        rollout.getTargetDigest(),
+                        firstSource.manifest().getArtifact().getDigest(),
+                        digest -> hashFile(workspace.repackWithEnvironment(firstFile, digest))
+                                .manifest()
+                                .getArtifact()
+                                .getDigest());
                 // A Triton model that no longer names its environment does not inherit it.
-                boolean removed = deployment.maxBatchSize() != null && inherited.equals(previous);
+                boolean removed = deployment.maxBatchSize() != null
+                        && new ImportRecord(rollout.getImportRecord()).isRepositoryEnvironment(inherited);
                 environmentDigest = removed && deployment.externalEnvironment() == null ? "" : inherited;
             }
         }
         deployment.checkEnvironment(environmentDigest);
         List<PushedVersion> versions = new ArrayList<>();
         for (Deployment.Version version : deployment.versions()) {
-            versions.add(pushVersion(store, version, environmentDigest, current));
+            UploadSource source = versions.isEmpty() ? firstSource : hashFile(version.file());
+            versions.add(pushVersion(store, version, source, environmentDigest, current));
         }
         return new VersionChange.Source(
                 runtime, versions, deployment.maxBatchSize(), repositoryEnvironment, environmentOption, steps);
@@ -276,9 +305,13 @@ abstract class DeploymentCommand extends EditCommand {
     }
 
     private PushedVersion pushVersion(
-            ArtifactStore store, Deployment.Version version, String environmentDigest, ModelPolicy current)
+            ArtifactStore store,
+            Deployment.Version version,
+            UploadSource original,
+            String environmentDigest,
+            ModelPolicy current)
             throws IOException {
-        UploadSource source = hashFile(version.file());
+        UploadSource source = original;
         String sourceDigest = source.manifest().getArtifact().getDigest();
         String approvedWith = findEnvironment(current, sourceDigest);
         if (approvedWith != null && !approvedWith.equals(environmentDigest)) {

@@ -34,6 +34,7 @@ final class ImportRecord {
 
     private static final String STEPS_KEY = "STEPS_BY_DIGEST";
     private static final String ENSEMBLES_KEY = "ENSEMBLES";
+    private static final String REPOSITORY_ENVIRONMENTS_KEY = "REPOSITORY_ENVIRONMENTS";
 
     private final ObjectNode fields;
 
@@ -70,6 +71,27 @@ final class ImportRecord {
         boolean changed = !value.equals(findValue(key));
         fields.put(key.name(), value);
         return changed;
+    }
+
+    /** Returns whether the environment {@code digest} came from {@code EXECUTION_ENV_PATH}, and not from an operator. */
+    boolean isRepositoryEnvironment(String digest) {
+        return fields.path(REPOSITORY_ENVIRONMENTS_KEY).has(digest);
+    }
+
+    /** If {@code digest} is new, records it and discards the environments that are not in {@code retainedDigests}. */
+    void addRepositoryEnvironment(String digest, List<String> retainedDigests) {
+        if (!isRepositoryEnvironment(digest)) {
+            ObjectNode environments = fields.path(REPOSITORY_ENVIRONMENTS_KEY) instanceof ObjectNode known
+                    ? known
+                    : fields.putObject(REPOSITORY_ENVIRONMENTS_KEY);
+            environments.retain(retainedDigests).put(digest, true);
+        }
+    }
+
+    void removeRepositoryEnvironment(String digest) {
+        if (fields.path(REPOSITORY_ENVIRONMENTS_KEY) instanceof ObjectNode environments) {
+            environments.remove(digest);
+        }
     }
 
     boolean hasSteps() {

@@ -111,7 +111,8 @@ final class VersionChange {
         }
         boolean canaryChanged =
                 record.replaceValue(ImportRecord.Key.CANARY_SOURCE, second == null ? "" : second.formatSource());
-        if (!recorded && isImportedByEarlierRelease()) {
+        // Without a record, the label shows that an earlier release has imported this version.
+        if (!recorded && hasLabel(first)) {
             activeChanged = false;
             canaryChanged = second != null && !hasLabel(second);
             record.replaceValue(ImportRecord.Key.HELD_DIGEST, second == null ? "" : second.digest());
@@ -129,12 +130,6 @@ final class VersionChange {
             holdCanary(true);
         }
         return finishEdit();
-    }
-
-    /** Without a record, the labels show whether the repository's highest version is the one that was imported last. */
-    private boolean isImportedByEarlierRelease() {
-        return hasLabel(first)
-                && Long.toString(ModelVersions.getHighestNumber(current)).equals(first.label());
     }
 
     private boolean hasLabel(PushedVersion version) {
@@ -230,20 +225,46 @@ final class VersionChange {
         return digest;
     }
 
+    /** Applies a changed {@code configuredSize}. An unchanged one only limits the size of a version that is activated. */
+    private void applyMaxBatchSize(int configuredSize) {
+        boolean recorded = record.findValue(ImportRecord.Key.MAX_BATCH_SIZE) != null;
+        boolean changed = record.replaceValue(ImportRecord.Key.MAX_BATCH_SIZE, Integer.toString(configuredSize));
+        if (current.getApprovedCount() == 0 || (recorded && changed)) {
+            edited.setMaxBatchSize(configuredSize);
+        } else if (!recorded || isActivating()) {
+            // A lower size may be an operator's edit. After a halt, only the entry has the size of the last import.
+            int previousSize =
+                    rollout.hasDefinition(first.digest()) ? edited.getMaxBatchSize() : current.getMaxBatchSize();
+            edited.setMaxBatchSize(Math.min(configuredSize, previousSize));
+            if (previousSize < configuredSize) {
+                notes.add("batching stays " + (previousSize == 0 ? "off" : "at " + previousSize)
+                        + ", as in the pool, although config.pbtxt allows a max_batch_size of " + configuredSize
+                        + "; set batching in the pool file to raise it");
+            }
+        }
+    }
+
     private ModelPolicy.Builder finishEdit() {
         Integer maxBatchSize = source.maxBatchSize();
         // The configuration says nothing about another version, which an operator may have activated.
         if (maxBatchSize != null && edited.getActiveDigest().equals(first.digest())) {
-            boolean changed = record.replaceValue(ImportRecord.Key.MAX_BATCH_SIZE, maxBatchSize.toString());
-            if (changed || (isActivating() && maxBatchSize > 0)) {
-                edited.setMaxBatchSize(maxBatchSize);
-            }
+            applyMaxBatchSize(maxBatchSize);
         }
         List<String> retainedDigests = new ArrayList<>(rollout.listProvenDigests());
         retainedDigests.addAll(List.of(rollout.getStableDigest(), edited.getActiveDigest(), edited.getCanaryDigest()));
         source.versions().forEach(version -> retainedDigests.add(version.digest()));
         source.versions()
                 .forEach(version -> record.putSteps(version.digest(), source.steps(), Set.copyOf(retainedDigests)));
+        if (!source.environmentOption().isEmpty()) {
+            record.removeRepositoryEnvironment(source.environmentOption());
+        } else if (!source.repositoryEnvironment().isEmpty()) {
+            record.addRepositoryEnvironment(
+                    source.repositoryEnvironment(),
+                    current.getApprovedList().stream()
+                            .filter(artifact -> retainedDigests.contains(artifact.getDigest()))
+                            .map(artifact -> artifact.getEnvironment().getDigest())
+                            .toList());
+        }
         return edited.setImportRecord(record.formatText());
     }
 }

@@ -3,10 +3,12 @@ package com.dinvale.modelpool.cli.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.cli.admin.RolloutState;
 import com.dinvale.modelpool.cli.deploy.TritonConfig.VersionedStep;
 import com.dinvale.modelpool.cli.deploy.VersionChange.PushedVersion;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,8 @@ import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -98,6 +102,110 @@ class VersionChangeTest {
         editModel(MODEL, model -> model.setActiveDigest("d1").clearImportRecord());
 
         assertThat(importVersions(0, 2).getActiveDigest()).isEqualTo("d1");
+    }
+
+    @Test
+    void importKeepsAHigherVersionThatWasDeployedBeforeTheUpgrade() {
+        importVersions(0, 1);
+        deployDigest("fix");
+        editModel(MODEL, ModelPolicy.Builder::clearImportRecord);
+
+        assertThat(importVersions(0, 1).getActiveDigest()).isEqualTo("fix");
+    }
+
+    @Test
+    void firstImportAfterTheUpgradeOnlyLowersTheBatchSize() {
+        importVersions(32, 1);
+        editModel(MODEL, ModelPolicy.Builder::clearImportRecord);
+        assertThat(importVersions(0, 1).getMaxBatchSize()).isZero();
+
+        editModel(MODEL, ModelPolicy.Builder::clearImportRecord);
+        assertThat(importVersions(32, 1).getMaxBatchSize()).isZero();
+        assertThat(importVersions(16, 1).getMaxBatchSize()).isEqualTo(16);
+    }
+
+    @Test
+    void newVersionKeepsTheOperatorsRemovalOfBatching() {
+        assertThat(importVersions(32, 1).getMaxBatchSize()).isEqualTo(32);
+        assertThat(importVersions(32, 2).getMaxBatchSize()).isEqualTo(32);
+        editModel(MODEL, ModelPolicy.Builder::clearMaxBatchSize);
+
+        assertThat(importVersions(32, 3).getMaxBatchSize()).isZero();
+    }
+
+    @Test
+    void importAfterAnUndoDoesNotInheritBatching() {
+        importVersions(32, 1);
+        importVersions(0, 2);
+        editModel(MODEL, model -> model.setActiveDigest("d1").setMaxBatchSize(32));
+
+        assertThat(importVersions(0, 3).getMaxBatchSize()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"32, 0", "0, 32"})
+    void importAfterAHaltHasTheConfiguredBatching(int stableSize, int configuredSize) {
+        importVersions(stableSize, 1);
+        importVersions(configuredSize, 2);
+        getOverrides(MODEL)
+                .put("halted", true)
+                .putObject("stable_version")
+                .put("digest", "d1")
+                .put("runtime", "onnx")
+                .put("memory_bytes", 512)
+                .put("memory_derived", false)
+                .put("max_batch_size", stableSize);
+
+        assertThat(importVersions(configuredSize, 3).getMaxBatchSize()).isEqualTo(configuredSize);
+    }
+
+    private ImportRecord importEnvironment(String label, String repositoryEnvironment, String environmentOption) {
+        String environment = environmentOption.isEmpty() ? repositoryEnvironment : environmentOption;
+        var version = new PushedVersion("d" + label, "d" + label, environment, label);
+        var source = new VersionChange.Source(
+                "python", List.of(version), 0, repositoryEnvironment, environmentOption, List.of());
+        editModel(
+                MODEL,
+                _ -> new VersionChange(getModel(MODEL), source, this::fetchRollout, () -> 0).importVersions(false));
+        return new ImportRecord(getModel(MODEL).getImportRecord());
+    }
+
+    @Test
+    void recordKeepsTheOriginOfTheStableVersionsEnvironment() {
+        importEnvironment("1", "first", "");
+        getOverrides(MODEL).putObject("stable_version").put("digest", "d1");
+
+        assertThat(importEnvironment("2", "", "").isRepositoryEnvironment("first"))
+                .isTrue();
+        assertThat(importEnvironment("3", "second", "").isRepositoryEnvironment("first"))
+                .isTrue();
+        assertThat(importEnvironment("4", "", "first").isRepositoryEnvironment("first"))
+                .isFalse();
+    }
+
+    private static ApprovedArtifact createApproval(String digest, String environment) {
+        ApprovedArtifact.Builder approval = ApprovedArtifact.newBuilder().setDigest(digest);
+        approval.getEnvironmentBuilder().setDigest(environment);
+        return approval.build();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "new, d2, unapproved, second",
+        "d1, d2, unapproved, first",
+        "d1, d2, d2, second",
+        "d1, d1, unapproved, second"
+    })
+    void approvedFilesKeepTheirEnvironmentUnlessRepackedOrHalted(
+            String sourceDigest, String activeDigest, String repackedDigest, String expected) throws IOException {
+        ModelPolicy model = ModelPolicy.newBuilder()
+                .addApproved(createApproval("d1", "first"))
+                .addApproved(createApproval("d2", "second"))
+                .setActiveDigest(activeDigest)
+                .build();
+
+        assertThat(DeploymentCommand.selectDefaultEnvironment(model, "d2", sourceDigest, _ -> repackedDigest))
+                .isEqualTo(expected);
     }
 
     @Test
