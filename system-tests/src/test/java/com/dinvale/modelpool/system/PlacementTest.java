@@ -13,8 +13,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterAll;
@@ -132,16 +134,25 @@ class PlacementTest {
 
         assertThat(cluster.sendInference(GATEWAY, "rolled", "last").body())
                 .contains(cluster.computeExpectedOutput(newDigest, "last"));
-        List<String> kinds = listEvents("&model=rolled").stream()
-                .map(event -> event.path("kind").asString())
-                .filter(List.of("ready", "unpin", "eviction")::contains)
-                .toList();
+        List<JsonNode> events = listEvents("&model=rolled");
         // A replaced replica leaves the reserve at once, and may stay loaded until the rollout can no longer halt.
-        assertThat(kinds)
-                .map(kind -> kind.equals("ready") ? kind : "release")
-                .startsWith("ready", "ready", "ready", "release", "ready", "release");
-        assertThat(kinds).filteredOn("ready"::equals).hasSize(4);
-        assertThat(kinds).filteredOn("eviction"::equals).hasSize(2);
+        Set<String> releasedReplicas = new HashSet<>();
+        List<String> steps = new ArrayList<>();
+        for (JsonNode event : events) {
+            String kind = event.path("kind").asString();
+            String replica =
+                    event.path("worker").asString() + " " + event.path("digest").asString();
+            if (kind.equals("ready")) {
+                steps.add(kind);
+            } else if ((kind.equals("unpin") || kind.equals("eviction")) && releasedReplicas.add(replica)) {
+                steps.add("release");
+            }
+        }
+        assertThat(steps).containsExactly("ready", "ready", "ready", "release", "ready", "release");
+        assertThat(events)
+                .filteredOn(event -> event.path("kind").asString().equals("eviction"))
+                .map(event -> event.path("digest").asString())
+                .containsExactly(oldDigest, oldDigest);
     }
 
     @Test
