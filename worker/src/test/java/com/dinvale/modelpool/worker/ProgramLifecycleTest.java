@@ -181,7 +181,9 @@ class ProgramLifecycleTest extends ProgramFixture {
     @CsvSource({"FP16, 70000.00", "FP32, 1.000e39"})
     void outputBeyondTheRangeOfItsDatatypeIsNoResult(String datatype, String number) throws IOException {
         loadProgram("");
+        // The program declares another datatype for the output BYTES.
         String response = formatResponse("123456")
+                .replace("\"name\":\"BYTES\"", "\"name\":\"other\"")
                 .replace("\"123456\"", number)
                 .replace("\"datatype\":\"BYTES\"", "\"datatype\": \"" + datatype + "\"");
 
