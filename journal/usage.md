@@ -32,7 +32,7 @@ the majority that it reads includes a copy. Checkpoints are ordered by term firs
 | Commit each checkpoint's number to the Raft log | Not built. It would also cover a member with an old disk exactly, but it adds a log entry to every read of the totals, and a new kind of entry to the log's format |
 | Show the last durable checkpoint, without a write | Not built. A reply would be up to 10 s old, and 0.5.0's includes every earlier request |
 | One file with all retained reports of a gateway | Not built. At 25,000 requests/s it would rewrite about 3.5 MB five times a second (computed from the report sizes below) |
-| **One file for each report, and new counts merged into the report that has not been sent** | Chosen. An hour without a leader adds one file |
+| **One file for each report, and new counts merged into the report that has not been sent** | Chosen. Without a leader, a file is added only for each 128 KiB of distinct rows |
 | Continue a gateway's sequence numbers after a restart | Not built. A disk from a snapshot would reuse numbers, and the leader would drop new counts as repetitions |
 
 The reporter moved to a thread of its own, because merging a large table would stall the routing thread. That made a race: a report for the

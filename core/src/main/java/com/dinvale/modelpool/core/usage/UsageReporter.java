@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a gateway's counts to the leader, one report at a time. It keeps each report, in memory and on the disk, until a
- * majority of the controllers has stored it. While the newest report cannot be sent, further counts are added to it.
+ * majority of the controllers has stored it. While the newest report cannot be sent, further counts are added to it until it is full.
  * Confined to the scheduler's thread.
  */
 public final class UsageReporter {
@@ -26,8 +26,11 @@ public final class UsageReporter {
     /** Of a table with counts that no leader has taken. */
     public static final int MAX_ROWS = 32_768;
 
-    /** While the sent reports take more, no new one is sent. From half of it, the leader is asked for a checkpoint. */
+    /** While the reports take more, none is added, and the last one is not sent. From half of it, the leader is asked for a checkpoint. */
     private static final long MAX_RETAINED_BYTES = 16 << 20;
+
+    /** A row takes at least 8 bytes, so a report of this size has fewer than {@link #MAX_ROWS}, and keeps every name. */
+    private static final int FULL_REPORT_BYTES = 4 * MAX_ROWS;
 
     private static final int FILE_OVERHEAD_BYTES = 4096;
 
@@ -74,7 +77,7 @@ public final class UsageReporter {
     private long lastSequence;
     private long sentSequence;
 
-    /** Of the own reports up to {@link #sentSequence}. */
+    /** Of the own reports. */
     private long retainedBytes;
 
     private boolean awaitingAck;
@@ -149,8 +152,12 @@ public final class UsageReporter {
     }
 
     private void addRows(ByteString rows) {
-        UsageReport unsent = own.reportsBySequence.get(sentSequence + 1);
-        lastSequence = sentSequence + 1;
+        UsageReport unsent = lastSequence > sentSequence ? own.reportsBySequence.get(lastSequence) : null;
+        if (unsent == null
+                || (unsent.getRows().size() + rows.size() > FULL_REPORT_BYTES && retainedBytes <= MAX_RETAINED_BYTES)) {
+            unsent = null;
+            lastSequence++;
+        }
         UsageReport report = UsageReport.newBuilder()
                 .setIncarnation(own.incarnation)
                 .setSequence(lastSequence)
@@ -158,6 +165,7 @@ public final class UsageReporter {
                 .setUnfinished(!finished)
                 .build();
         own.reportsBySequence.put(lastSequence, report);
+        retainedBytes += computeStoredBytes(report) - (unsent == null ? 0 : computeStoredBytes(unsent));
         host.storeReport(report);
     }
 
@@ -174,11 +182,11 @@ public final class UsageReporter {
             return false;
         }
         Map.Entry<Long, UsageReport> next = own.reportsBySequence.higherEntry(own.acknowledgedSequence);
-        if (next != null && (next.getKey() <= sentSequence || retainedBytes <= MAX_RETAINED_BYTES)) {
-            if (next.getKey() > sentSequence) {
-                sentSequence = next.getKey();
-                retainedBytes += computeStoredBytes(next.getValue());
-            }
+        if (next != null
+                && (next.getKey() <= sentSequence
+                        || next.getKey() < lastSequence
+                        || retainedBytes - computeStoredBytes(next.getValue()) <= MAX_RETAINED_BYTES)) {
+            sentSequence = Math.max(sentSequence, next.getKey());
             sendReport(own, next.getValue());
             return true;
         }

@@ -202,6 +202,21 @@ class UsageTest {
     }
 
     @Test
+    void tenantsKeepTheirNamesThroughAnOutageOfTheControllers() {
+        lossRatio = 1;
+        reporter.onLeaderConnected();
+        for (int index = 1; index <= 80_000; index++) {
+            unreported.addRow(Part.WHOLE, "tenant-" + index, "model", "key", RESULT);
+            time.advanceBy(index % 800 == 0 ? UsageReporter.INTERVAL_NANOS : 0);
+        }
+        lossRatio = 0;
+        restartLeader();
+        flushReporter();
+
+        assertThat(countByTenant(Window.TOTAL)).hasSize(80_000).doesNotContainKey(UsageTable.OTHER_TENANTS);
+    }
+
+    @Test
     void gatewayAsksForACheckpointBeforeItsReportsReachTheirLimit() {
         reporter.onLeaderConnected();
         serveRequests(10_000);
