@@ -305,7 +305,7 @@ final class ClientConnection implements Executor {
             channel.config().setOption(EpollChannelOption.TCP_QUICKACK, true);
         }
         moveIfNeeded();
-        if (refusalRead || uploadRead || loop.isBackedUp()) {
+        if (refusalRead || uploadRead || loop.toRoutingLoop.isBackedUp()) {
             boolean upload = uploadRead && !refusalRead;
             refusalRead = false;
             uploadRead = false;

@@ -28,12 +28,7 @@ final class ConnectionLoop {
         toRoutingLoop = loop.getPipeTo(routingLoop);
         fromRoutingLoop = routingLoop.getPipeTo(loop);
         clientKeys = new ClientKeys(keyMode);
-        readScheduler = new ReadScheduler(loop, this::isBackedUp, throttleCount);
-    }
-
-    /** The answers count too: those for cancelled calls keep their calls in memory, and no other limit includes them. */
-    boolean isBackedUp() {
-        return toRoutingLoop.isBackedUp() || fromRoutingLoop.isBackedUp();
+        readScheduler = new ReadScheduler(loop, toRoutingLoop, throttleCount);
     }
 
     boolean isCurrentThread() {

@@ -1,17 +1,17 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.TaskPipe;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 
 /**
  * Keeps loop iterations short under a flood. Connections whose reads bring refusals or large bodies share a time budget
  * per iteration; beyond it they stop reading and resume in turn. Other connections are read in every iteration.
  *
- * <p>None resumes while tasks pile up between this loop and the routing loop. A backlog is cheaper in the sockets than as calls, which each garbage
+ * <p>None resumes while the routing loop is behind. A backlog is cheaper in the sockets than as calls, which each garbage
  * collection would copy.
  *
  * <p>Uploads wait in a queue of their own: one needs many reads, and must not wait for every flooding connection each time.
@@ -24,7 +24,7 @@ final class ReadScheduler {
     private static final int MAX_RESUME_COUNT = 32;
 
     private final NodeLoop loop;
-    private final BooleanSupplier backedUp;
+    private final TaskPipe toRoutingLoop;
     private final LongAdder throttleCount;
     private final SequencedSet<ClientConnection> throttledFloods = new LinkedHashSet<>();
     private final SequencedSet<ClientConnection> throttledUploads = new LinkedHashSet<>();
@@ -35,10 +35,10 @@ final class ReadScheduler {
     private int resumeCount = 1;
     private boolean overBudget;
 
-    ReadScheduler(NodeLoop loop, BooleanSupplier backedUp, LongAdder throttleCount) {
+    ReadScheduler(NodeLoop loop, TaskPipe toRoutingLoop, LongAdder throttleCount) {
         this.throttleCount = throttleCount;
         this.loop = loop;
-        this.backedUp = backedUp;
+        this.toRoutingLoop = toRoutingLoop;
     }
 
     /** Accounts for a low-priority read of {@code connection} that ended at {@code nowNanos}. */
@@ -55,7 +55,7 @@ final class ReadScheduler {
         overBudget = nowNanos - firstReadNanos > ITERATION_BUDGET_NANOS;
         // While any connection waits, each one that has had its turn goes behind it.
         if (overBudget
-                || backedUp.getAsBoolean()
+                || toRoutingLoop.isBackedUp()
                 || (!throttled.isEmpty() && ++connection.turnReadCount >= READS_PER_TURN)) {
             connection.turnReadCount = 0;
             connection.setThrottled(true);
@@ -71,7 +71,7 @@ final class ReadScheduler {
     }
 
     private void endIteration() {
-        if (backedUp.getAsBoolean()) {
+        if (toRoutingLoop.isBackedUp()) {
             resumeCount = 1;
             timing = false;
             loop.schedule(ITERATION_BUDGET_NANOS, endTask);
