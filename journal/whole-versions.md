@@ -17,8 +17,20 @@ The options below were compared by reading the code. None but the chosen ones wa
 | Store them in the rollout record | Rejected. A leader of 0.5.0 copies the record's unknown fields through its own changes, so they would go stale |
 | **A list of `VersionDefinition` in the model, by `ReplicaVersion`** | Chosen. A leader of 0.5.0 drops it at its next change of the model, which restores that release's behaviour and nothing worse |
 
-A definition that equals the entry is not stored, so most models have the bytes that they had. A policy of 0.5.0 is thereby valid as it is, and means what it meant,
-except that a proven version's own `memory_derived` now counts.
+A definition that equals the entry and has no batching is not stored, so most models have the bytes that they had. A policy of 0.5.0 is thereby valid as it is.
+A proven version's own `memory_derived` now counts, and an inactive digest without a stored definition has no batching, unless it is a canary that was never proven.
+The first design gave it the entry's batching, which [may have arrived with a later digest](bugs/restarted-version-inherits-batching.md).
+
+## Digests that have left the record
+
+An undo, a replaced halt, an aborted canary and the ninth rollout each remove a version from the record, while its digest stays approved.
+
+| Option | Verdict |
+|---|---|
+| Keep its `VersionDefinition` | Rejected. It repeats the digest's 71 characters, so it nearly doubles the size of each of up to 256 approvals |
+| Restore all of its settings | Rejected. The memory, threads or batching may be why it has halted or was undone, and `rollout start` has no option to change them |
+| Mark the models whose definitions are complete, to tell them from those of 0.5.0 | Rejected. A missing definition can simply mean no batching, which is right for every model |
+| **A `DigestDefinition` of about 25 bytes, combined with the inherited settings** | Chosen. The digest gets its own runtime, the smaller batch size, and the larger memory and thread count if it was proven |
 
 ## Derived memory
 

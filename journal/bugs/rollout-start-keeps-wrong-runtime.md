@@ -6,6 +6,8 @@
 
 **Cause:** The command sent the entry's runtime with every digest.
 
-**Fix:** A proven version gets its own definition back. For a digest that the same change approves, the leader detects the runtime unless the present one can load it. A digest that was approved earlier and has never served still gets the entry's runtime.
+**Fix:** A proven version gets its own definition back. For any other digest that is not held, the leader detects the runtime unless the digest's earlier one, or else the present one, can load it.
+
+**Cost:** Starting an approved digest that is not proven needs the store, unless the same change revokes the active one or names the runtime.
 
 **Test:** `AdminCommandsTest`.

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The admin API and its commands, as an operator uses them. */
 class AdminCommandsTest {
@@ -208,6 +209,54 @@ class AdminCommandsTest {
         assertThat(getModel().path("runtime").asString()).isEqualTo("onnx");
         cluster.runCommand("rollout", "start", "triage", newDigest).requireSuccess();
         assertThat(getModel().path("runtime").asString()).isEqualTo("synthetic");
+    }
+
+    private void setBatching(int maxBatchSize) throws IOException {
+        ObjectNode model = (ObjectNode) getModel();
+        model.putObject("batching").put("max_batch_size", maxBatchSize);
+        applyText("{\"models\": [" + model + "]}").requireSuccess();
+    }
+
+    private static void startRollout(String digest, String... options) {
+        cluster.runCommand(Stream.concat(Stream.of("rollout", "start", "triage", digest), Stream.of(options))
+                        .toArray(String[]::new))
+                .requireSuccess();
+    }
+
+    @Test
+    void undoneVersionStartsAgainWithoutTheBatchingOfAnother() throws IOException {
+        String digest = cluster.pushModel("undone", 1, 0);
+        startRollout(digest, "--approve");
+        cluster.runCommand("rollout", "undo", "triage").requireSuccess();
+        setBatching(8);
+
+        startRollout(digest, "--percent", "0");
+        assertThat(cluster.getAdminClient()
+                        .getJson("/v1/rollouts/triage")
+                        .at("/canary_version/max_batch_size")
+                        .asInt())
+                .isZero();
+        cluster.runCommand("rollout", "abort", "triage").requireSuccess();
+        startRollout(digest);
+        assertThat(getModel().has("batching")).isFalse();
+
+        cluster.runCommand("rollout", "undo", "triage").requireSuccess();
+        String laterDigest = cluster.pushModel("later", 1, 0);
+        cluster.runCommand("approve", "triage", laterDigest).requireSuccess();
+        startRollout(laterDigest);
+        assertThat(getModel().at("/batching/max_batch_size").asInt()).isEqualTo(8);
+    }
+
+    @Test
+    void digestThatWasApprovedEarlierStartsWithItsRuntime() throws IOException {
+        Path onnxFile = Files.writeString(directory.resolve("model.onnx"), "\10\11\22\1b");
+        String digest =
+                cluster.runCommand("push", onnxFile.toString()).requireSuccess().split(" ", -1)[0];
+        cluster.runCommand("approve", "triage", digest).requireSuccess();
+
+        startRollout(digest);
+
+        assertThat(getModel().path("runtime").asString()).isEqualTo("onnx");
     }
 
     @Test

@@ -69,9 +69,10 @@ public final class RolloutCommand {
                 ModelPolicy.Builder edited =
                         ApproveCommand.addApproval(model, digest, rollout.getTargetDigest()).toBuilder();
                 if (percent == null) {
-                    // The leader detects the runtime of a digest that is new to the model.
+                    // The leader detects the runtime of a digest that is neither held nor proven.
                     return rollout.activateDigest(edited.build(), digest)
-                            .setRuntimeOmitted(!ModelSchema.listDigests(model).contains(digest))
+                            .setRuntimeOmitted(
+                                    !digest.equals(model.getActiveDigest()) && !rollout.hasDefinition(digest))
                             .build();
                 }
                 if (model.getActiveDigest().isEmpty() || model.getActiveDigest().equals(digest)) {
@@ -180,7 +181,9 @@ public final class RolloutCommand {
                 }
                 return rollout.path("undo_version").isObject()
                         ? activateVersion(model, rollout.path("undo_version"))
-                        : model.toBuilder().setActiveDigest(previous).build();
+                        : new RolloutState(rollout)
+                                .activateDigest(model, previous)
+                                .build();
             });
         }
     }

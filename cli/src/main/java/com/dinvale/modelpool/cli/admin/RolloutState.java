@@ -72,12 +72,25 @@ public record RolloutState(JsonNode reply) {
         if (approved.isEmpty()) {
             return model.toBuilder().clearActiveDigest().build();
         }
-        JsonNode canary = findVersion(approved.getLast());
-        return model.toBuilder()
-                .setActiveDigest(approved.getLast())
-                .setMaxBatchSize(
-                        canary == null ? 0 : canary.path("max_batch_size").asInt(0))
-                .build();
+        JsonNode known = findAnyVersion(approved.getLast());
+        return known != null
+                ? RolloutCommand.activateVersion(model, known)
+                : model.toBuilder()
+                        .setActiveDigest(approved.getLast())
+                        .clearMaxBatchSize()
+                        .build();
+    }
+
+    /** As {@link #findVersion}, but also for a digest that is only approved. A leader of release 0.5.0 does not list those. */
+    private @Nullable JsonNode findAnyVersion(String digest) {
+        JsonNode known = findVersion(digest);
+        return known != null
+                ? known
+                : reply.path("idle_versions")
+                        .valueStream()
+                        .filter(version -> version.path("digest").asString().equals(digest))
+                        .findFirst()
+                        .orElse(null);
     }
 
     /** Returns the definition of {@code digest} as the held canary or as a proven version, or null if it is neither. */
@@ -93,14 +106,14 @@ public record RolloutState(JsonNode reply) {
     }
 
     /**
-     * Returns {@code model} with the active digest {@code digest}. A known version returns with its own settings. Any other gets
+     * Returns {@code model} with the active digest {@code digest}. An approved one gets the settings that the pool has for it. A new one gets
      * those of the active version, or of the stable one if the active one has halted.
      */
     public ModelPolicy.Builder activateDigest(ModelPolicy model, String digest) {
         if (digest.equals(model.getActiveDigest())) {
             return model.toBuilder();
         }
-        JsonNode known = findVersion(digest);
+        JsonNode known = findAnyVersion(digest);
         JsonNode version = known == null && isHalted() ? reply.path("stable_version") : known;
         return (version == null ? model : RolloutCommand.activateVersion(model, version))
                 .toBuilder().setActiveDigest(digest);

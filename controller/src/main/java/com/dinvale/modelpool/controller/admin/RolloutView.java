@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.VersionDefinition;
 import com.dinvale.modelpool.api.proto.VersionProgress;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.rollout.DigestDefinitions;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import com.dinvale.modelpool.core.rollout.VersionDefinitions;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param takeoverVersion the proven version that should follow a revocation of the active digest
  * @param stableVersion the version that serves if the rollout goes no further
  * @param provenVersions the latest last
+ * @param idleVersions the settings with which each approved digest starts that is not active, held or proven
  * @param highestVersionNumber the highest number that is or has been a label
  */
 record RolloutView(
@@ -31,6 +33,7 @@ record RolloutView(
         Version stableVersion,
         @Nullable Version canaryVersion,
         List<Version> provenVersions,
+        List<Version> idleVersions,
         boolean halted,
         long highestVersionNumber,
         String importRecord) {
@@ -39,6 +42,9 @@ record RolloutView(
 
     static RolloutView createView(ReplicatedState state, ModelPolicy model) {
         RolloutRecord record = RolloutRecords.getRecord(model);
+        boolean halted = record.getActive().getStage() == VersionProgress.Stage.HALTED;
+        VersionDefinition stable = VersionDefinitions.getDefinition(model, RolloutRecords.getSettledVersion(record));
+        VersionDefinition inherited = halted ? stable : VersionDefinitions.getActiveDefinition(model);
         return new RolloutView(
                 state.policy().getRevision(),
                 model.getName(),
@@ -46,7 +52,7 @@ record RolloutView(
                 RolloutRecords.getUndoDigest(model),
                 convertNullableVersion(VersionDefinitions.findUndoTarget(model)),
                 convertNullableVersion(VersionDefinitions.findTakeover(model)),
-                convertVersion(VersionDefinitions.getDefinition(model, RolloutRecords.getSettledVersion(record))),
+                convertVersion(stable),
                 record.hasCanary()
                         ? convertVersion(VersionDefinitions.getDefinition(
                                 model, record.getCanary().getVersion()))
@@ -54,7 +60,10 @@ record RolloutView(
                 VersionDefinitions.listProven(model).stream()
                         .map(RolloutView::convertVersion)
                         .toList(),
-                record.getActive().getStage() == VersionProgress.Stage.HALTED,
+                DigestDefinitions.listIdleDigests(model).stream()
+                        .map(digest -> convertVersion(DigestDefinitions.resolveDefinition(model, digest, inherited)))
+                        .toList(),
+                halted,
                 ModelVersions.getHighestNumber(model),
                 model.getImportRecord());
     }

@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.format.Inspection;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.VersionDefinition;
+import com.dinvale.modelpool.core.rollout.DigestDefinitions;
 import com.dinvale.modelpool.core.rollout.VersionDefinitions;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The models of a change, each with a runtime. One that omits {@code runtime} gets that of its artifact if its active digest is
- * new. Otherwise it keeps its runtime, so a stored policy keeps its meaning, and a revocation never needs the store.
+ * new, or starts without being proven. Otherwise it keeps its runtime, so a stored policy keeps its meaning, and a revocation never needs the store.
  *
  * @param warnings one line for each artifact that was inspected and that its runtime will not load
  */
@@ -29,7 +30,8 @@ record RuntimeDetection(List<ModelPolicy> models, List<String> warnings) {
             boolean checksAll,
             Function<List<String>, Map<String, Inspection>> inspector) {
         List<String> digests = requested.stream()
-                .filter(model -> (checksAll || model.getRuntimeOmitted()) && isNew(model, current))
+                .filter(model -> ((checksAll || model.getRuntimeOmitted()) && isNew(model, current))
+                        || startsUnprovenDigest(model, current))
                 .map(ModelPolicy::getActiveDigest)
                 .distinct()
                 .toList();
@@ -38,7 +40,7 @@ record RuntimeDetection(List<ModelPolicy> models, List<String> warnings) {
         List<String> warnings = new ArrayList<>();
         for (ModelPolicy model : requested) {
             Inspection inspection = inspections.get(model.getActiveDigest());
-            inspection = inspection != null && isNew(model, current) ? inspection : null;
+            inspection = isNew(model, current) || startsUnprovenDigest(model, current) ? inspection : null;
             ModelPolicy resolved = model.getRuntimeOmitted()
                     ? model.toBuilder()
                             .clearRuntimeOmitted()
@@ -62,29 +64,53 @@ record RuntimeDetection(List<ModelPolicy> models, List<String> warnings) {
                 && current.findApproval(model.getName(), model.getActiveDigest()) == null;
     }
 
+    /** Returns whether {@code model} omits its runtime, and activates an idle digest without revoking the active one. */
+    private static boolean startsUnprovenDigest(ModelPolicy model, PolicySnapshot current) {
+        ModelPolicy before = model.getRuntimeOmitted() ? current.findModel(model.getName()) : null;
+        return before != null
+                && !before.getActiveDigest().equals(model.getActiveDigest())
+                && ModelSchema.listDigests(model).contains(before.getActiveDigest())
+                && DigestDefinitions.listIdleDigests(before).contains(model.getActiveDigest());
+    }
+
     private static String selectRuntime(
             ModelPolicy model, @Nullable ModelPolicy before, @Nullable Inspection inspection) {
+        String previous = before == null ? model.getRuntime() : getPreviousRuntime(model, before);
         String detected = inspection == null ? null : inspection.findRuntime();
-        if (inspection != null && detected != null) {
-            // An archive may hold models for several runtimes.
-            return before != null && inspection.findProblem(before.getRuntime()) == null
-                    ? before.getRuntime()
-                    : detected;
+        if (inspection == null || detected == null) {
+            return previous;
         }
-        if (before == null || before.getApprovedCount() == 0) {
+        if (before == null) {
+            return detected;
+        }
+        // An archive may hold models for several runtimes.
+        String preferred =
+                ModelSchema.listDigests(before).contains(model.getActiveDigest()) ? previous : before.getRuntime();
+        return inspection.findProblem(preferred) == null ? preferred : detected;
+    }
+
+    /** Returns the runtime that the active digest of {@code model} has had, or else that of the model. */
+    private static String getPreviousRuntime(ModelPolicy model, ModelPolicy before) {
+        String digest = model.getActiveDigest();
+        if (before.getApprovedCount() == 0) {
             return model.getRuntime();
         }
-        if (!ModelSchema.listDigests(before).contains(model.getActiveDigest())) {
+        if (!ModelSchema.listDigests(before).contains(digest)) {
             // A file that does not reveal its runtime keeps the model's, unless the entry has an environment.
             return model.getRuntime().equals("python") ? "python" : before.getRuntime();
         }
+        if (before.getActiveDigest().equals(digest)) {
+            return before.getRuntime();
+        }
         VersionDefinition proven = VersionDefinitions.findLastProven(
-                before, version -> version.getVersion().getDigest().equals(model.getActiveDigest()));
-        if (proven != null && !before.getActiveDigest().equals(model.getActiveDigest())) {
+                before, version -> version.getVersion().getDigest().equals(digest));
+        if (proven != null) {
             return proven.getVersion().getRuntime();
         }
-        boolean returns = !before.getActiveDigest().equals(model.getActiveDigest())
-                && before.getPreviousVersion().getDigest().equals(model.getActiveDigest());
-        return returns ? before.getPreviousVersion().getRuntime() : before.getRuntime();
+        return before.getPreviousVersion().getDigest().equals(digest)
+                ? before.getPreviousVersion().getRuntime()
+                : DigestDefinitions.resolveDefinition(before, digest, VersionDefinitions.getActiveDefinition(before))
+                        .getVersion()
+                        .getRuntime();
     }
 }

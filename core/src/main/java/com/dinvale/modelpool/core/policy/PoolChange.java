@@ -247,7 +247,9 @@ public record PoolChange(
                 // The record follows the change when that is committed. One from a backup takes no progress back.
                 resolved.clearRollout()
                         .clearInactiveVersions()
-                        .addAllInactiveVersions(before.getInactiveVersionsList());
+                        .addAllInactiveVersions(before.getInactiveVersionsList())
+                        .clearDigestDefinitions()
+                        .addAllDigestDefinitions(before.getDigestDefinitionsList());
                 if (before.hasRollout()) {
                     resolved.setRollout(before.getRollout());
                 }

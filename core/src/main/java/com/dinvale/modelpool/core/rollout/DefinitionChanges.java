@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.core.rollout.VersionDefinitions.getActiveDef
 import static com.dinvale.modelpool.core.rollout.VersionDefinitions.getDefinition;
 
 import com.dinvale.modelpool.api.ProcessSharing;
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ProvenVersion;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
@@ -31,7 +32,7 @@ record DefinitionChanges(ModelPolicy current, ModelPolicy next) {
 
     /**
      * A canary that is held already, or has been proven, keeps its definition. It follows an edit of the entry only if that is no
-     * attempt to roll out another digest.
+     * attempt to roll out another digest. So does one that was approved before, with its {@link DigestDefinitions definition}.
      */
     VersionDefinition resolveCanary() {
         String digest = next.getCanaryDigest();
@@ -41,7 +42,12 @@ record DefinitionChanges(ModelPolicy current, ModelPolicy next) {
                 : VersionDefinitions.findLastProven(
                         current, proven -> proven.getVersion().getDigest().equals(digest));
         if (known == null) {
-            return VersionDefinitions.createDefinition(next, RolloutRecords.createVersion(next, digest));
+            VersionDefinition inherited =
+                    VersionDefinitions.createDefinition(next, RolloutRecords.createVersion(next, digest));
+            if (!ModelSchema.listDigests(current).contains(digest)) {
+                return inherited;
+            }
+            known = DigestDefinitions.resolveDefinition(current, digest, inherited);
         }
         boolean sameDigest = next.getActiveDigest().equals(current.getActiveDigest())
                 && next.getActiveDigest().equals(getSettledVersion().getDigest());

@@ -56,8 +56,13 @@ public final class RecordChanges {
         before = changes.resizeCanary(changes.resizeActiveVersion(before), canary);
         RolloutRecord record = applyPolicy(before, next, canary.getVersion(), undo);
         ModelPolicy updated = RolloutRecords.replaceRecord(
-                next.toBuilder().clearInactiveVersions().build(), record);
+                next.toBuilder()
+                        .clearInactiveVersions()
+                        .clearDigestDefinitions()
+                        .build(),
+                record);
         return updated.toBuilder()
+                .addAllDigestDefinitions(DigestDefinitions.listDefinitions(current, next, updated))
                 .addAllInactiveVersions(changes.listInactive(record, canary).stream()
                         .filter(definition -> !VersionDefinitions.followsFromEntry(updated, definition))
                         .toList())

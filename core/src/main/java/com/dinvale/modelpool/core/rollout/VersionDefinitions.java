@@ -56,12 +56,17 @@ public final class VersionDefinitions {
         // Release 0.5.0 has stored only memory_derived, and only for proven versions.
         RolloutRecord record = RolloutRecords.getRecord(policy);
         ProvenVersion proven = RolloutRecords.findLastProven(record, version::equals);
-        if (proven != null) {
-            return createDefinition(policy, version).toBuilder()
-                    .setMemoryDerived(proven.getMemoryDerived())
-                    .build();
+        if (proven == null && !listVersions(record).contains(version)) {
+            return null;
         }
-        return listVersions(record).contains(version) ? createDefinition(policy, version) : null;
+        VersionDefinition.Builder definition = createDefinition(policy, version).toBuilder();
+        if (proven != null) {
+            definition.setMemoryDerived(proven.getMemoryDerived());
+        }
+        // The entry's batching may have arrived after this digest, whose rows may depend on each other.
+        boolean declared = version.getDigest().equals(policy.getActiveDigest())
+                || (proven == null && version.equals(record.getCanary().getVersion()));
+        return (declared ? definition : definition.clearMaxBatchSize()).build();
     }
 
     /** Returns whether {@code policy}, which stores no definition, gives {@code definition} to its version anyway. */

@@ -68,12 +68,36 @@ class VersionMigrationTest {
     }
 
     @Test
-    void stableVersionKeepsItsDerivedMemoryAndItsBatching() {
+    void undoTargetGetsNoBatchingFromTheEntry() {
+        ModelPolicy model = createModel(PROCESS_BYTES, Stage.COMPLETE, FIRST, createVersion("second", PROCESS_BYTES))
+                .setMemoryDerived(true)
+                .build();
+
+        assertThat(VersionDefinitions.findUndoTarget(model))
+                .isEqualTo(VersionDefinition.newBuilder()
+                        .setVersion(FIRST)
+                        .setMemoryDerived(true)
+                        .build());
+    }
+
+    @Test
+    void digestOutsideTheRecordStartsWithoutBatching() {
+        ModelPolicy model = createModel(PROCESS_BYTES, Stage.COMPLETE, createVersion("second", PROCESS_BYTES))
+                .build();
+        ModelPolicy edited = RecordChanges.updateRecord(
+                model, model.toBuilder().setQuotaRate(5).build(), false);
+
+        assertThat(DigestDefinitions.resolveDefinition(edited, "first", VersionDefinitions.getActiveDefinition(edited))
+                        .getMaxBatchSize())
+                .isZero();
+    }
+
+    @Test
+    void stableVersionKeepsItsDerivedMemoryAndGetsNoBatchingFromTheEntry() {
         ModelPolicy model = createModel(512 << 20, Stage.HALTED, FIRST).build();
         VersionDefinition expected = VersionDefinition.newBuilder()
                 .setVersion(FIRST)
                 .setMemoryDerived(true)
-                .setMaxBatchSize(8)
                 .build();
         assertThat(VersionDefinitions.getDefinition(model, FIRST)).isEqualTo(expected);
 
