@@ -75,3 +75,9 @@ In `ledger-scale` on 142 machines, a zone was paused with the leader. The next o
 It waited 3.5 s for the missing workers, and then counted their replicas for as long as any one gateway that had listed them still had a link; an idle link takes up to 8 s to close. Four fifths of the links had closed before the term began.
 
 A worker that most gateways report as unreachable now counts as gone, and discovery ends when every worker of the directory has reported or is gone. The gain was measured only in virtual time (`ReachabilityTest`): the first load is ordered within 1 s instead of after 3.5 s.
+
+That left the idle links. In `ledger-scale` at scale 0.25 on a 32-core VM, the leader's zone was cut off at second 90. The next leader was elected at 92.3, and had all 30 live workers by 93.8.
+It ordered its first loads at 96.2, and ended its discovery only at 98.0, because the gateways' links to two idle workers of the lost zone stayed open until 97.4.
+
+A gateway that loses the leader now probes every link that has been idle for a second, at 2,000 probes a second at most. In virtual time (`LeaderZoneLossTest`), all links to the ten lost workers
+are closed 4.2 s after the fault, where five to eight were still open before. Probing only on the new leader's request was not built, because it would begin 1.5 s later.

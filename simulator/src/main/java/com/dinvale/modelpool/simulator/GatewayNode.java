@@ -327,7 +327,7 @@ final class GatewayNode extends Node {
 
         @Override
         public void onLeaderLost() {
-            coordinator.onLeaderLost();
+            core.onLeaderLost();
         }
     }
 }

@@ -130,6 +130,12 @@ public final class GatewayCore<P> {
                 || coordinator.hasPeer(peer -> peer.getAnsweringWorkerCount() > workerCount);
     }
 
+    /** Workers may have failed with the leader. The next one replaces their replicas only once their links have closed. */
+    public void onLeaderLost() {
+        coordinator.onLeaderLost();
+        router.checkIdleLinks();
+    }
+
     public void onLeaderMessage(ControllerMessage message) {
         coordinator.onLeaderMessage(message);
         if (message.hasProbedWorkers()) {

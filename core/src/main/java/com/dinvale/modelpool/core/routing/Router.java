@@ -175,6 +175,11 @@ public final class Router<P> {
         }
     }
 
+    /** Probes the idle links to workers now, and closes those without a reply. */
+    public void checkIdleLinks() {
+        workers.forEach(WorkerConnection::expediteIdleCheck);
+    }
+
     /** The workers whose ids pass {@code workerFilter} have applied {@code revision}, so it is not relayed to them. */
     public void confirmRevision(long revision, Predicate<String> workerFilter) {
         workers.forEach(connection -> connection.confirmRevision(revision, workerFilter));

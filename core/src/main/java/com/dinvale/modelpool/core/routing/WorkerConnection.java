@@ -178,6 +178,10 @@ public final class WorkerConnection<P> {
         session.startLivenessCheck();
     }
 
+    void expediteIdleCheck() {
+        session.expediteIdleCheck();
+    }
+
     /** Describes the worker for a new leader, unless its table has not arrived. Replicas without a route are left out. */
     void addLinkedWorker(DemandReport.Builder report) {
         ReplicaTable own = getOwnTable();

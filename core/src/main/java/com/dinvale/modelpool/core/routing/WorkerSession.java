@@ -22,6 +22,9 @@ final class WorkerSession<P> {
     /** The clock offset may fall by 1% of the elapsed time, which covers any drift. */
     private static final int DRIFT_DIVISOR = 100;
 
+    /** Limits a gateway to 2,000 expedited probes per second. */
+    private static final long EXPEDITED_PROBE_NANOS_PER_WORKER = 500_000;
+
     private final RoutingContext context;
     private final WorkerChannel<P> channel;
     private final IntSupplier workerCount;
@@ -38,6 +41,7 @@ final class WorkerSession<P> {
 
     private long timedSinceNanos;
     private Scheduler.Timer livenessTimer;
+    private long livenessProbeNanos;
     private boolean hasMessage;
     private boolean awaitingLiveness;
     private boolean closed;
@@ -181,7 +185,22 @@ final class WorkerSession<P> {
         long sinceNanos = lastMessageNanos;
         long intervalNanos = Math.max(
                 2 * THRESHOLDS.silenceTimeoutNanos(), workerCount.getAsInt() * THRESHOLDS.idleProbeNanosPerWorker());
-        long dueNanos = sinceNanos + intervalNanos / 2 + context.random.nextLong(intervalNanos);
+        return scheduleIdleCheck(sinceNanos, sinceNanos + intervalNanos / 2 + context.random.nextLong(intervalNanos));
+    }
+
+    /** Brings the next check of a link forward if the link has been idle for half of the silence timeout. */
+    void expediteIdleCheck() {
+        long nowNanos = context.scheduler.getNanos();
+        boolean probeUnanswered = awaitingLiveness && isSilentSince(livenessProbeNanos - 1);
+        if (!probeUnanswered && !closed && isSilentSince(nowNanos - THRESHOLDS.silenceTimeoutNanos() / 2)) {
+            awaitingLiveness = false;
+            livenessTimer.cancel();
+            long jitterNanos = context.random.nextLong(1 + workerCount.getAsInt() * EXPEDITED_PROBE_NANOS_PER_WORKER);
+            livenessTimer = scheduleIdleCheck(lastMessageNanos, nowNanos + jitterNanos);
+        }
+    }
+
+    private Scheduler.Timer scheduleIdleCheck(long sinceNanos, long dueNanos) {
         return context.scheduler.schedule(dueNanos - context.scheduler.getNanos(), () -> {
             if (isSilentSince(sinceNanos)) {
                 startLivenessCheck();
@@ -197,12 +216,12 @@ final class WorkerSession<P> {
             return;
         }
         awaitingLiveness = true;
-        long sinceNanos = context.scheduler.getNanos();
+        livenessProbeNanos = context.scheduler.getNanos();
         sendMessage(GatewayMessage.newBuilder().setProbe(Probe.newBuilder().setProbeId(createTimedId())));
         livenessTimer.cancel();
         livenessTimer = context.timeouts.schedule(THRESHOLDS.silenceTimeoutNanos(), () -> {
             awaitingLiveness = false;
-            if (isSilentSince(sinceNanos - 1)) {
+            if (isSilentSince(livenessProbeNanos - 1)) {
                 onDead.run();
                 channel.close();
             } else {
