@@ -213,3 +213,8 @@ in the first run that included the crash of the worker. The processes used about
 - In the second run, the hosts of the proxies were saturated in 59 of 200 seconds. The slowest 1% of the fast results spent 52 of their 59 ms in the generator's lag and on the path outside the gateway.
 - At this scale a fast model has a single pinned replica, so the power loss left three of them without any for 2 to 4 s.
 - The invoices' miss is only partly explained. Each of the ten fast models takes a whole exclusive slot for 0.4 slots of reserve, and the workers' hosts lost up to 17% of their time. In the first run, the workers that were left were still 16 to 37% idle.
+
+## `month-end` at full size after 0.5.0
+
+The question: `month-end` has not run on separate machines since before 0.4.0, and one machine can neither burn 800 slots nor move artifacts of 2 GiB. Do tenants, batching, usage
+and the limits on CPU pressure cost the main job anything there, and do its requests wait for CPUs, for links or for loads? The scenario fixes the size at 400 workers of two cores.
