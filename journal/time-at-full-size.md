@@ -218,3 +218,33 @@ in the first run that included the crash of the worker. The processes used about
 
 The question: `month-end` has not run on separate machines since before 0.4.0, and one machine can neither burn 800 slots nor move artifacts of 2 GiB. Do tenants, batching, usage
 and the limits on CPU pressure cost the main job anything there, and do its requests wait for CPUs, for links or for loads? The scenario fixes the size at 400 workers of two cores.
+
+`modelpool host month-end --tls --protocol proxy --warm-up 20` ran once at fbe65a62, with `burn` and real sizes, on 416 virtual machines with 892 AMD EPYC cores: 400 workers of two cores,
+eight gateways and four generators of six, three controllers of four, and a store of eight. Partitions were pauses. The hypervisors withheld 25 cores on average. No promise was violated.
+
+The limit of a request is its compute time and two round trips of 2 ms. That of a load is the model's load time, because the artifacts were prefetched.
+
+| Requests | In time | Typical (limit), ms | Client and proxy + gateway and links + queue + model | Slowest 1% (limit), ms | The same parts |
+|---|---|---|---|---|---|
+| Receipts | All 239,585 | 37 (34) | 3 + 3 + 0 + 31 | 92 (34) | 54 + 6 + 1 + 32 |
+| Invoices | 77.5%; the others were refused | 246 (104) | 6 + 4 + 128 + 108 | 887 (104) | 8 + 37 + 705 + 138 |
+| Small models | All 119,435 | 30 (24) | 3 + 4 + 0 + 22 | 107 (24) | 33 + 14 + 8 + 53 |
+
+| Phase | Loads | Limit, s | Half; 90%; last, s | Waiting for the order + for the artifact + in the load, s | Why the last were last |
+|---|---|---|---|---|---|
+| Surge, invoices | 335 | 3 | 3.2; 3.2; 48.1 | 0.14 + 0.0 + 3.0 | A fault: their workers were paused for 45 s during the load |
+| A tenth of the workers fail, receipts | 40 | 3 | 4.2; 4.3; 4.4 | 0.67 + 0.0 + 3.0 | Waiting: a pause is noticed later than a crash |
+
+| Machines, seconds 25 to 55, percent | Computing | Sending | On disk | Withheld by the hypervisor | Waiting for requests |
+|---|---|---|---|---|---|
+| Generators and proxies | 11 | 15 | 0 | 17 (0, 4, 13 and **52** on the four) | 57 |
+| Gateways | 7 | 15 | 0 | 6 | 72 |
+| Workers, the 40 failed ones included | 76 | 3 | 0 | 2 | 18 |
+| Controllers | 3 | 5 | 0 | 0 | 92 |
+
+- The typical receipt and the loads are within a tenth of their limits, apart from the 1.2 s to replace a lost receipt replica. The processes beside the models used 23 cores, against 510 in the models.
+- The receipts' p99 was 79 ms (goal 40), and their worst second 117 ms (goal 70). Of the slowest 1%'s 58 ms above the limit, about 50 were spent between the generator and the gateway, and one generator's host lost half of its time
+  to the hypervisor. The p99 was 71 ms before the surge too. So the tail probably belongs to that host; the requests were not split by generator to confirm it.
+- Invoices got 4,733 results a second with 40 workers down, which is 89% of the bound (goal 95%). A request took 108 ms instead of 100 on cores that also run the worker and the tunnel, which alone lowers the bound to 4,907.
+
+At this size the main job therefore waits for its models, not for the pool. The hard cases are those in which the relays or the hosts lack CPU time, which one machine can show.
