@@ -9,6 +9,8 @@ import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
 import com.dinvale.modelpool.core.routing.VirtualPool.Request;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Critical requests that a gateway admits beyond its share of the quota. */
@@ -45,6 +47,37 @@ class OverdrawnQuotaTest {
         assertThat(flood.getGoodput(1, 7)).isBetween(0.95 * 333, 335.0);
         assertThat(flood.selectRequests(1, 7)).extracting(Request::getStatus).containsOnly("OK", "QUOTA_EXCEEDED");
         assertThat(bulk.getGoodput(2, 7)).isGreaterThan(0.97 * 300);
+    }
+
+    @Test
+    void burstWaitsForTheExclusiveSlotsWithinItsDeadline() {
+        pool.addModel("model", Priority.CRITICAL, 50);
+        pool.addWorker(2).addReplica("model", 1, 0, () -> MILLISECOND);
+        pool.clock.advanceBy(MILLISECOND);
+        pool.gateways.getFirst().overdrawnModel = "model";
+
+        List<Request> burst =
+                Stream.generate(() -> pool.sendRequest(0, "model")).limit(8).toList();
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(burst).extracting(Request::getStatus).containsOnly("OK");
+        assertThat(countSharedExecutions()).isZero();
+    }
+
+    @Test
+    void floodLeavesTheRequestsWithATokenTheirDeadline() {
+        pool.addModel("model", Priority.CRITICAL, 180);
+        for (int index = 0; index < 4; index++) {
+            pool.addWorker(1).addReplica("model", 1, 0, () -> 30 * MILLISECOND);
+        }
+        pool.clock.advanceBy(MILLISECOND);
+        pool.gateways.getFirst().overdrawnModel = "model";
+        VirtualTraffic flood = new VirtualTraffic(pool, "model", 400, 1, 0);
+        VirtualTraffic covered = new VirtualTraffic(pool, "model", 30, 1, 1);
+        pool.clock.advanceBy(21 * SECOND);
+
+        assertThat(flood.getGoodput(1, 20)).isGreaterThan(80);
+        assertThat(covered.getSuccessRatio(1, 20)).isGreaterThan(0.99);
     }
 
     @Test

@@ -115,14 +115,14 @@ public final class CapacityAdmission {
             return createRefusal("needs " + formatMillis(executionNanos) + " per request, but the deadline leaves "
                     + formatMillis(remainingNanos));
         }
+        long slackNanos = remainingNanos - executionNanos;
+        if (limitingMachine != null) {
+            return checkCpuWait(limitingMachine, rank, slackNanos, nowNanos);
+        }
         if (criteria.isExclusiveOnly()) {
-            // Without a token, a request must not build up a queue in front of those that have one.
-            return target != null && (target.queuePosition() <= 1 || (rank.overtakes && replicas.isShallow(target)))
+            return target != null && (target.queuePosition() <= 1 || acceptsOverdrawnWait(target, rank, slackNanos))
                     ? null
                     : refusals.createQuotaRefusal(executionNanos);
-        }
-        if (limitingMachine != null) {
-            return checkCpuWait(limitingMachine, rank, remainingNanos - executionNanos, nowNanos);
         }
         boolean shallow = replicas.isShallow(target);
         long waitNanos = target != null
@@ -150,13 +150,23 @@ public final class CapacityAdmission {
             shed = false;
             waitShare *= waitingCount.applyAsInt(rank.value) == 0 ? 1 : (2 - rank.shareUse) / 6;
         }
-        if (shed || (!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * waitShare))) {
+        if (shed || (!idle && waitNanos > (long) ((double) slackNanos * waitShare))) {
             rank.recordContention(false);
             lastRefusalNanos = nowNanos;
             return createRefusal("has " + replicas.countReplicas(queueDigest)
                     + " ready replicas, all busy; the expected wait is " + formatMillis(waitNanos));
         }
         return null;
+    }
+
+    /**
+     * A request without a token does not wait at the gateway, where it would keep later ones off the shared slots. On a worker
+     * it takes a quarter of the wait that the model's deadline allows, so requests with a token are still admitted.
+     */
+    private boolean acceptsOverdrawnWait(Target target, RequestRank rank, long slackNanos) {
+        long maxNanos = Math.min(slackNanos, (model.getPolicy().getDeadlineNanos() - model.getExecutionNanos()) / 4);
+        return replicas.isShallow(target)
+                && (rank.overtakes || target.waitNanos() <= (long) ((double) maxNanos * THRESHOLDS.maxWaitShare()));
     }
 
     /**
