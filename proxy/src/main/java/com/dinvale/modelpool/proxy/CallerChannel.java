@@ -20,8 +20,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.Http2Headers;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -55,13 +55,14 @@ final class CallerChannel implements HttpService {
     final ServerConnection connection;
     final ArrivalTimes arrivalTimes;
 
-    /** The calls of this loop iteration. Most have their whole body at its end, and need no timer for their upload. */
-    private final List<RelayedCall> newCalls = new ArrayList<>();
+    /** The calls of this loop iteration that still upload. Most have their whole body at its end, and need no timer. */
+    private final SequencedSet<RelayedCall> newCalls = new LinkedHashSet<>();
 
     private final Runnable uploadCheckTask = this::checkUploads;
     private @Nullable CallHeaders lastHeaders;
     private EventLoop targetLoop;
     private long criticalUntilNanos = System.nanoTime();
+    private boolean uploadCheckScheduled;
     private volatile boolean moving;
 
     CallerChannel(ProxyContext context, Channel channel, boolean http2) {
@@ -82,7 +83,7 @@ final class CallerChannel implements HttpService {
             return;
         }
         Http2ServerConnection http2 = stream.getConnection();
-        if (http2.getStreamCount() > GUARANTEED_STREAMS && http2.countServerStreams() > MAX_TOTAL_STREAMS) {
+        if (http2.countHeldStreams() > GUARANTEED_STREAMS && http2.countServerStreams() > MAX_TOTAL_STREAMS) {
             refuseStream(stream, headers);
             stream.closeIfReplied();
             return;
@@ -165,6 +166,11 @@ final class CallerChannel implements HttpService {
         channel.eventLoop().execute(() -> runOnChannel(task));
     }
 
+    @Override
+    public void runAfterCancellations(Runnable task) {
+        context.router().runAfterCancellations(() -> execute(task));
+    }
+
     boolean isAccessible() {
         return !moving && channel.eventLoop().inEventLoop();
     }
@@ -181,16 +187,22 @@ final class CallerChannel implements HttpService {
     /** Calls {@link RelayedCall#checkUpload} at the end of this loop iteration. */
     void watchUpload(RelayedCall call) {
         newCalls.add(call);
-        if (newCalls.size() == 1) {
+        if (!uploadCheckScheduled) {
+            uploadCheckScheduled = true;
             execute(uploadCheckTask);
         }
     }
 
+    /** One iteration can start any number of calls, so one that has ended must not stay until the check. */
+    void forgetUpload(RelayedCall call) {
+        newCalls.remove(call);
+    }
+
     private void checkUploads() {
-        for (int index = 0; index < newCalls.size(); index++) {
-            newCalls.get(index).checkUpload();
+        uploadCheckScheduled = false;
+        while (!newCalls.isEmpty()) {
+            newCalls.removeFirst().checkUpload();
         }
-        newCalls.clear();
         moveIfNeeded();
     }
 

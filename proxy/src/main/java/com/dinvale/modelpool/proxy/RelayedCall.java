@@ -292,6 +292,7 @@ final class RelayedCall implements ReplyListener {
 
     private void endUpload() {
         uploading = false;
+        caller.forgetUpload(this);
         if (uploadTimer != null) {
             uploadTimer.cancel(false);
             uploadTimer = null;

@@ -21,13 +21,15 @@ public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
     /** A smaller delay is not measured. That bounds the cost to one system call per connection in this time. */
     public static final long RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private static final int MIN_READ_BYTES = 1024;
-    private static final int MAX_READ_BYTES = 256 << 10;
+    public static final int MIN_READ_BYTES = 1024;
+    public static final int MAX_READ_BYTES = 256 << 10;
 
     private final EpollSocketChannel channel;
     private boolean started;
     private boolean catchingUp = true;
     private @Nullable IntSupplier readLimit;
+    private IntSupplier iterationLimit = () -> MAX_READ_BYTES;
+    private long readStartNanos = System.nanoTime();
 
     /** How much more the current iteration may read, if its last read has left a younger part of the backlog; else 0. */
     private int remainingBytes;
@@ -71,6 +73,16 @@ public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
         this.catchingUp = catchingUp;
     }
 
+    /** Before the first read of a loop iteration, {@code iterationLimit} gives the most bytes of that iteration's reads. */
+    public void setIterationLimit(IntSupplier iterationLimit) {
+        this.iterationLimit = iterationLimit;
+    }
+
+    /** Returns the {@link System#nanoTime} at which the latest iteration's first read began. */
+    public long getReadStartNanos() {
+        return readStartNanos;
+    }
+
     /** Before each read, {@code readLimit} gives the most bytes that it may have. Does nothing without {@link #install}. */
     public static void setReadLimit(Channel channel, IntSupplier readLimit) {
         RecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
@@ -89,11 +101,16 @@ public final class ArrivalTimes extends AdaptiveRecvByteBufAllocator {
         return timestamps.getPeekedBytes() > 0;
     }
 
-    /** Returns the size of the next read, at most {@code maxBytes}. */
-    private int prepareRead(int maxBytes) {
+    /** Returns the size of the next read, at most {@code requestedBytes}. */
+    private int prepareRead(int requestedBytes) {
         long nowNanos = System.nanoTime();
         arrivalNanos = nowNanos;
-        int allowedBytes = remainingBytes > 0 ? remainingBytes : MAX_READ_BYTES;
+        int allowedBytes = remainingBytes;
+        if (allowedBytes == 0) {
+            readStartNanos = nowNanos;
+            allowedBytes = iterationLimit.getAsInt();
+        }
+        int maxBytes = Math.min(requestedBytes, Math.max(MIN_READ_BYTES, allowedBytes));
         remainingBytes = 0;
         if (!started || nowNanos - timelyNanos < RESOLUTION_NANOS) {
             return maxBytes;

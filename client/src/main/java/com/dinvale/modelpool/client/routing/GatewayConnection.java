@@ -17,6 +17,9 @@ final class GatewayConnection extends Http2Endpoint<Exchange> {
     /** A connection is replaced before its stream ids run out. */
     private static final int MAX_STREAM_ID = Integer.MAX_VALUE - 16;
 
+    /** Flow control does not bound headers and resets, of which cancelled calls can write more than a gateway reads. */
+    private static final int MAX_UNWRITTEN_BYTES = 4 << 20;
+
     /** The window of a response that has its buffers. It allows 100 MB/s at a round trip of 5 ms. */
     private static final int STREAM_WINDOW_BYTES = 1 << 20;
 
@@ -84,7 +87,7 @@ final class GatewayConnection extends Http2Endpoint<Exchange> {
     }
 
     private boolean canOpenStream() {
-        return established && !retired && hasFreeStream();
+        return established && !retired && hasFreeStream() && countExcessBytes() <= MAX_UNWRITTEN_BYTES;
     }
 
     /** Returns for how long, beyond four round trips, the gateway has owed an answer and sent nothing. */

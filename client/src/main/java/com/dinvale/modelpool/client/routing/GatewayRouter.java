@@ -68,7 +68,11 @@ public final class GatewayRouter {
     /** Has a gateway describe the model again if that is due. {@code fields} are those of a {@link GatewayRequest}. */
     public void refreshProfile(String modelName, List<AsciiString> fields) {
         EventLoopShard shard = getShard(isCritical(modelName));
-        shard.getLoop().execute(() -> shard.refreshProfile(modelName, fields));
+        if (shard.getLoop().inEventLoop()) {
+            shard.refreshProfile(modelName, fields);
+        } else {
+            shard.getLoop().execute(() -> shard.refreshProfile(modelName, fields));
+        }
     }
 
     private EventLoopShard getShard(boolean critical) {
@@ -118,6 +122,20 @@ public final class GatewayRouter {
             pending.shard.getLoop().execute(pending::start);
         }
         return pending;
+    }
+
+    /** Runs {@code task} on any thread, once every shard has run the cancellations so far. Does nothing during a shutdown. */
+    public void runAfterCancellations(Runnable task) {
+        AtomicInteger remainingCount = new AtomicInteger(shards.size());
+        for (EventLoopShard shard : shards) {
+            if (!shard.getLoop().isShuttingDown()) {
+                shard.getLoop().execute(() -> {
+                    if (remainingCount.decrementAndGet() == 0) {
+                        task.run();
+                    }
+                });
+            }
+        }
     }
 
     /** Ends the calls in progress without a result, and closes the connections. */

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /** One model's terminal replies, counted where they are written. Thread-safe. */
 @SuppressWarnings("EnumOrdinal")
@@ -16,6 +17,9 @@ public final class ReplyCounts {
     private final AtomicLongArray latencyCounts =
             new AtomicLongArray(ModelStatistics.LATENCY_BUCKET_SECONDS.size() + 1);
     private final AtomicLong latencySumNanos = new AtomicLong();
+
+    /** Takes these counts after each reply; null until {@link #redirectTo}. */
+    private volatile @Nullable ReplyCounts successor;
 
     /** The replies without their reasons and latency buckets. */
     public record Totals(long resultCount, long latencyNanos, long failureCount) {
@@ -35,12 +39,27 @@ public final class ReplyCounts {
 
     public void recordFailure(Reason reason) {
         failureCounts.incrementAndGet(reason.ordinal());
+        moveToSuccessor();
     }
 
     public void recordResult(long latencyNanos) {
         int index = Collections.binarySearch(ModelStatistics.LATENCY_BUCKET_SECONDS, (double) latencyNanos / 1e9);
         latencyCounts.incrementAndGet(index < 0 ? -index - 1 : index);
         latencySumNanos.addAndGet(latencyNanos);
+        moveToSuccessor();
+    }
+
+    /** Moves these counts, and those of all later replies, to {@code target}. */
+    public void redirectTo(ReplyCounts target) {
+        successor = target;
+        moveToSuccessor();
+    }
+
+    private void moveToSuccessor() {
+        ReplyCounts target = successor;
+        if (target != null) {
+            moveTo(target);
+        }
     }
 
     public long countReplies() {

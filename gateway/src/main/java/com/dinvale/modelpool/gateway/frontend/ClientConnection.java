@@ -1,7 +1,9 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import com.dinvale.modelpool.gateway.frontend.ReadScheduler.ReadKind;
 import com.dinvale.modelpool.gateway.frontend.TrafficClassifier.TrafficClass;
 import com.dinvale.modelpool.transport.ArrivalTimes;
+import com.dinvale.modelpool.transport.http.Http2ServerConnection;
 import com.dinvale.modelpool.transport.http.ServerConnection;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -24,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientConnection implements Executor {
     static final long CRITICAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Each admitted critical call exempts this many calls, refusals and cancellations of its connection from throttling. */
+    private static final int EXEMPT_CALLS_PER_CRITICAL = 16;
+
+    /** Covers a backlog of critical calls, whose admissions are known only later. */
+    private static final int MAX_EXEMPT_CALLS = Http2ServerConnection.MAX_STREAMS;
 
     final FrontendState state;
     final Channel channel;
@@ -58,6 +66,12 @@ final class ClientConnection implements Executor {
 
     private long callCount;
     private long criticalUntilNanos;
+    private int exemptCallCount;
+    private int maxReadBytes = ArrivalTimes.MAX_READ_BYTES;
+
+    /** The start of the last read that has changed {@link #maxReadBytes}. */
+    private long timedReadNanos;
+
     private boolean recentlyCritical;
     private boolean retired;
     private boolean refusalRead;
@@ -81,6 +95,7 @@ final class ClientConnection implements Executor {
         criticalUntilNanos = openedNanos;
         maxAgeNanos =
                 state.maxConnectionAgeNanos == 0 ? Long.MAX_VALUE : drawNanos(state.maxConnectionAgeNanos, 0.75, 1);
+        arrivalTimes.setIterationLimit(this::getReadLimitBytes);
         state.connections.add(this);
         loop.connections.add(this);
         channel.closeFuture().addListener(closed -> {
@@ -154,6 +169,16 @@ final class ClientConnection implements Executor {
         });
     }
 
+    /** Like {@link #execute}, but behind the events that the connection's loop and the routing loop have for each other. */
+    void runAfterBackendEvents(Runnable task) {
+        ConnectionLoop origin = loop;
+        if (origin.routing) {
+            execute(task);
+        } else {
+            origin.toRoutingLoop.execute(() -> origin.fromRoutingLoop.execute(() -> execute(task)));
+        }
+    }
+
     /** Like {@link #execute}, for a {@code task} that starts requests, and so waits while the connection is throttled. */
     void scheduleRead(Runnable task) {
         execute(() -> {
@@ -217,6 +242,7 @@ final class ClientConnection implements Executor {
     /** Called once per call, as soon as it is known to be large or small. */
     void recordCall(boolean critical, long bodyBytes) {
         callCount++;
+        useExemption();
         classifier.recordCall(critical, bodyBytes);
     }
 
@@ -277,9 +303,16 @@ final class ClientConnection implements Executor {
         runMailbox();
     }
 
-    /** If {@code refused}, the current read holds a request that was refused, or data that is discarded. */
+    /** If {@code refused}, the current read holds a request that was refused or cancelled, or data that is discarded. */
     void recordRefusalRead(boolean refused) {
-        refusalRead |= refused;
+        if (refused) {
+            refusalRead = true;
+            useExemption();
+        }
+    }
+
+    private void useExemption() {
+        exemptCallCount = Math.max(0, exemptCallCount - 1);
     }
 
     /** The current read holds a request that has waited in the socket, so the loop is short of time. */
@@ -292,8 +325,9 @@ final class ClientConnection implements Executor {
         uploadRead |= large;
     }
 
-    /** A request for a critical model was admitted, which exempts the connection from throttling. */
+    /** A request for a critical model was admitted, which exempts some calls of the connection from throttling. */
     void recordCriticalCall(long nowNanos) {
+        exemptCallCount = Math.min(exemptCallCount + EXEMPT_CALLS_PER_CRITICAL, MAX_EXEMPT_CALLS);
         recentlyCritical = true;
         criticalUntilNanos = nowNanos + CRITICAL_MEMORY_NANOS;
     }
@@ -305,15 +339,40 @@ final class ClientConnection implements Executor {
             channel.config().setOption(EpollChannelOption.TCP_QUICKACK, true);
         }
         moveIfNeeded();
-        if (refusalRead || uploadRead || loop.toRoutingLoop.isBackedUp()) {
-            boolean upload = uploadRead && !refusalRead;
-            refusalRead = false;
-            uploadRead = false;
-            long nowNanos = getNanos();
-            if (!throttled && !moving && nowNanos - criticalUntilNanos >= 0) {
-                loop.readScheduler.recordRead(this, upload, nowNanos);
-            }
+        if (refusalRead || uploadRead || loop.readScheduler.isBackedUp()) {
+            scheduleNextRead(getNanos());
+        } else {
+            maxReadBytes = ReadScheduler.adjustReadBytes(maxReadBytes, /* readNanos= */ 0);
         }
+    }
+
+    private void scheduleNextRead(long nowNanos) {
+        boolean upload = uploadRead && !refusalRead;
+        refusalRead = false;
+        uploadRead = false;
+        long startNanos = arrivalTimes.getReadStartNanos();
+        // A pipelined request is decoded without a read.
+        if (startNanos != timedReadNanos) {
+            timedReadNanos = startNanos;
+            maxReadBytes = ReadScheduler.adjustReadBytes(maxReadBytes, upload ? 0 : nowNanos - startNanos);
+        }
+        if (!throttled && !moving && !isExempt(nowNanos)) {
+            ReadKind kind = nowNanos - criticalUntilNanos < 0 ? ReadKind.MIXED : upload ? ReadKind.UPLOAD : ReadKind.FLOOD;
+            loop.readScheduler.recordRead(this, kind, nowNanos);
+        }
+    }
+
+    private boolean isExempt(long nowNanos) {
+        return exemptCallCount > 0 && nowNanos - criticalUntilNanos < 0;
+    }
+
+    private int getReadLimitBytes() {
+        long startNanos = arrivalTimes.getReadStartNanos();
+        if (loop.readScheduler.isOverrun(startNanos) && !isExempt(startNanos)) {
+            return ArrivalTimes.MIN_READ_BYTES;
+        }
+        // One result of a critical call must not open the whole socket to a flood.
+        return exemptCallCount > MAX_EXEMPT_CALLS / 2 ? ArrivalTimes.MAX_READ_BYTES : maxReadBytes;
     }
 
     /** Stops or resumes reading on behalf of the {@link ReadScheduler}. */

@@ -28,7 +28,7 @@ final class ConnectionLoop {
         toRoutingLoop = loop.getPipeTo(routingLoop);
         fromRoutingLoop = routingLoop.getPipeTo(loop);
         clientKeys = new ClientKeys(keyMode);
-        readScheduler = new ReadScheduler(loop, toRoutingLoop, throttleCount);
+        readScheduler = new ReadScheduler(loop, toRoutingLoop, fromRoutingLoop, throttleCount);
     }
 
     boolean isCurrentThread() {

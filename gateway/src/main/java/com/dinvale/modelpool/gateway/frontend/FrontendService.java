@@ -108,6 +108,16 @@ final class FrontendService implements HttpService {
     }
 
     @Override
+    public void onCallCancelled() {
+        client.recordRefusalRead(true);
+    }
+
+    @Override
+    public void runAfterCancellations(Runnable task) {
+        client.runAfterBackendEvents(task);
+    }
+
+    @Override
     public void onReadComplete() {
         if (connection instanceof Http2ServerConnection http2) {
             http2.setFirstWindow(selectFirstWindowBytes());
@@ -160,7 +170,7 @@ final class FrontendService implements HttpService {
         }
         int streamLimit = client.isRecentlyCritical()
                 ? MAX_STREAMS_WITH_CRITICAL
-                : exchange.getConnection().getStreamCount() > GUARANTEED_STREAMS
+                : exchange.getConnection().countHeldStreams() > GUARANTEED_STREAMS
                         ? MAX_STREAMS
                         : MAX_STREAMS_WITH_GUARANTEED;
         if (exchange.getConnection().countServerStreams() > streamLimit) {

@@ -2,12 +2,15 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.gateway.backend.ReplyCounts;
 import com.dinvale.modelpool.gateway.frontend.FrontendState.ModelAccount;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,9 @@ final class ModelAccounts {
     /** Up to this many accounts, idle ones stay. */
     static final int RETAINED_COUNT = 1024;
 
+    /** Beyond this many of models that are not critical, the least recently used is dropped, also if it has calls. */
+    static final int MAX_COUNT = 16 * RETAINED_COUNT;
+
     /** Bounds the time that one sweep takes on the routing loop. */
     private static final int CHECKS_PER_SWEEP = 512;
 
@@ -23,12 +29,16 @@ final class ModelAccounts {
     static final long IDLE_NANOS = 60_000_000_000L;
 
     private final Map<String, ModelAccount> accounts = new ConcurrentHashMap<>();
+
+    /** The names that count against {@link #MAX_COUNT}, by the sweep of their last use. Its lock guards changes of {@link #accounts}. */
+    private final SequencedSet<String> namesByUse = new LinkedHashSet<>();
+
     private final ModelAccount unknownModelAccount = new ModelAccount();
     private final ReplyCounts droppedCounts = new ReplyCounts();
     private volatile long sweepNanos;
 
     /** Confined to the sweeping thread. */
-    private Iterator<Map.Entry<String, ModelAccount>> unchecked = Collections.emptyIterator();
+    private Iterator<String> unchecked = Collections.emptyIterator();
 
     /** Names that the policy does not have share one account. */
     ModelAccount getAccount(@Nullable ModelPolicy model) {
@@ -40,28 +50,44 @@ final class ModelAccounts {
         if (account != null && account.expiryNanos == expiryNanos) {
             return account;
         }
-        return accounts.compute(model.getName(), (_, known) -> {
-            ModelAccount used = known == null ? new ModelAccount() : known;
+        synchronized (namesByUse) {
+            ModelAccount used = accounts.computeIfAbsent(model.getName(), _ -> new ModelAccount());
             used.expiryNanos = expiryNanos;
+            if (model.getPriority() == Priority.CRITICAL) {
+                namesByUse.remove(model.getName());
+            } else {
+                namesByUse.addLast(model.getName());
+            }
+            if (namesByUse.size() > MAX_COUNT) {
+                dropAccount(namesByUse.getFirst());
+            }
             return used;
-        });
+        }
+    }
+
+    private void dropAccount(String name) {
+        namesByUse.remove(name);
+        ModelAccount account = accounts.remove(name);
+        if (account != null) {
+            account.replyCounts.redirectTo(droppedCounts);
+        }
     }
 
     /** Drops some of the accounts that are idle or have no model. */
     void sweepAccounts(PolicySnapshot policy, long nowNanos) {
         sweepNanos = nowNanos;
         if (!unchecked.hasNext()) {
-            unchecked = accounts.entrySet().iterator();
+            unchecked = accounts.keySet().iterator();
         }
         for (int count = 0; count < CHECKS_PER_SWEEP && unchecked.hasNext(); count++) {
-            accounts.computeIfPresent(unchecked.next().getKey(), (name, account) -> {
-                if (policy.hasModel(name)
-                        && (accounts.size() <= RETAINED_COUNT || account.expiryNanos - nowNanos > 0)) {
-                    return account;
+            String name = unchecked.next();
+            synchronized (namesByUse) {
+                ModelAccount account = accounts.get(name);
+                boolean expired = account != null && accounts.size() > RETAINED_COUNT && account.expiryNanos - nowNanos <= 0;
+                if (expired || !policy.hasModel(name)) {
+                    dropAccount(name);
                 }
-                account.replyCounts.moveTo(droppedCounts);
-                return null;
-            });
+            }
         }
     }
 

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dinvale.modelpool.gateway.frontend.ReadScheduler.ReadKind;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -66,6 +67,74 @@ class ContainmentTest {
         grpc.close();
         rest.close();
         fixture.waitUntil("502 cancellations", () -> fixture.cancelCount.get() == 502);
+    }
+
+    /** Blocks the routing loop until the returned future completes. */
+    private CompletableFuture<Void> pauseRoutingLoop() {
+        CompletableFuture<Void> paused = new CompletableFuture<>();
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        fixture.loop.execute(() -> {
+            paused.complete(null);
+            resumed.join();
+        });
+        paused.join();
+        return resumed;
+    }
+
+    @Test
+    void cancelledRequestsCountAsStreamsUntilTheRoutingLoopHasReleasedThem() throws IOException {
+        RawGrpcClient grpc = connectGrpc();
+        // A large call keeps the connection off the routing loop.
+        grpc.callMethod("ModelInfer", createRequest("echo", new byte[1 << 20]));
+        byte[] message = RawGrpcClient.frameMessage(
+                0, createRequest("hold", new byte[10]).build().toByteArray());
+        CompletableFuture<Void> resumed = pauseRoutingLoop();
+        try {
+            int streamId = grpc.startStream("ModelStreamInfer");
+            for (int count = 0; count < 20; count++) {
+                grpc.writeData(streamId, message, message.length, false);
+            }
+            grpc.writeFrame(Http2FrameTypes.RST_STREAM, 0, streamId, new byte[] {0, 0, 0, 8});
+            grpc.readResponse(grpc.startStream("NoSuchMethod"));
+            fixture.visitConnections(_ -> {});
+            assertThat(fixture.state.countOpenCalls()).isZero();
+            assertThat(fixture.state.openStreamCount.get()).isGreaterThanOrEqualTo(21);
+        } finally {
+            resumed.complete(null);
+        }
+        fixture.waitUntilIdle();
+    }
+
+    /** Returns how often a connection is throttled for a refusal that it reads at the end of a long iteration. */
+    private long countThrottlesAfter(int criticalCallCount, int refusedCallCount) throws IOException {
+        RawGrpcClient grpc = connectGrpc();
+        for (int count = 0; count < criticalCallCount; count++) {
+            grpc.callMethod("ModelInfer", createRequest("critical", new byte[1]));
+        }
+        for (int count = 0; count < refusedCallCount; count++) {
+            grpc.callMethod("ModelInfer", createRequest("QUOTA_EXCEEDED", new byte[1]));
+        }
+        long earlierCount = fixture.state.throttleCount.sum();
+        fixture.visitConnections(connection -> {
+            connection.setThrottled(false);
+            connection.getLoop().readScheduler.recordRead(connection, ReadKind.FLOOD, System.nanoTime() - 1_000_000_000);
+            connection.recordCriticalCall(System.nanoTime());
+            for (int count = 0; count < 20; count++) {
+                connection.recordRefusalRead(true);
+            }
+            connection.finishRead();
+        });
+        return fixture.state.throttleCount.sum() - earlierCount;
+    }
+
+    @Test
+    void aFewCriticalCallsDoNotExemptAFloodFromThrottling() throws IOException {
+        assertThat(countThrottlesAfter(2, 100)).isPositive();
+    }
+
+    @Test
+    void aFewRefusalsDoNotThrottleAConnectionOfCriticalCalls() throws IOException {
+        assertThat(countThrottlesAfter(100, 2)).isZero();
     }
 
     @Test

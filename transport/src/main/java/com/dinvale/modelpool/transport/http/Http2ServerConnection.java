@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One HTTP/2 connection of a server. A stream stays open until its reply has been passed to the socket. */
+/**
+ * One HTTP/2 connection of a server. A stream stays open until its reply has been passed to the socket. A cancelled one still
+ * counts until the service has released its calls (journal/bugs/cancelled-streams-exhaust-heap.md).
+ */
 public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> implements ServerConnection {
     public static final int MAX_STREAMS = 4096;
 
@@ -65,6 +68,9 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
     /** This connection's part of {@link #totalStreamCount}, which is updated per read and write instead of per stream. */
     private int reportedStreamCount;
 
+    /** The cancelled streams and nested requests to which queued work may still refer. */
+    private int cancelledStreamCount;
+
     /** The streams whose last frame is in the next write. */
     private @Nullable CompletedStreams completedStreams;
 
@@ -97,7 +103,31 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
 
     /** Returns the streams of all connections. Those that other connections are reading right now are missing. */
     public int countServerStreams() {
-        return totalStreamCount.get() + getStreamCount() - reportedStreamCount;
+        return totalStreamCount.get() + countHeldStreams() - reportedStreamCount;
+    }
+
+    /** Returns this connection's open streams, and the cancelled ones that still take memory. */
+    public int countHeldStreams() {
+        return getStreamCount() + cancelledStreamCount;
+    }
+
+    /** Counts one cancelled stream or nested request until the service has released it. */
+    void holdCancelledStream() {
+        service.onCallCancelled();
+        if (cancelledStreamCount++ == 0) {
+            service.execute(this::releaseCancelledStreams);
+        }
+    }
+
+    private void releaseCancelledStreams() {
+        int releasedCount = cancelledStreamCount;
+        service.runAfterCancellations(() -> {
+            cancelledStreamCount -= releasedCount;
+            reportStreamCount();
+            if (cancelledStreamCount > 0) {
+                releaseCancelledStreams();
+            }
+        });
     }
 
     /** Counts the requests inside a stream as streams of the server. */
@@ -106,9 +136,9 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
     }
 
     private void reportStreamCount() {
-        if (reportedStreamCount != getStreamCount()) {
-            totalStreamCount.addAndGet(getStreamCount() - reportedStreamCount);
-            reportedStreamCount = getStreamCount();
+        if (reportedStreamCount != countHeldStreams()) {
+            totalStreamCount.addAndGet(countHeldStreams() - reportedStreamCount);
+            reportedStreamCount = countHeldStreams();
         }
     }
 
@@ -152,8 +182,12 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
     @Override
     protected void onStreamClosed(Http2Exchange exchange) {
         retirement.recordClose();
+        boolean cancelled = exchange.listener != null && !exchange.replyWritten;
         try {
             exchange.release();
+            if (cancelled) {
+                holdCancelledStream();
+            }
         } catch (RuntimeException | Error e) {
             // The connection's other streams must still be released.
             LOG.error("cannot release the request of stream {}", exchange.getId(), e);

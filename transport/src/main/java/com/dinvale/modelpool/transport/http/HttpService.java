@@ -26,6 +26,14 @@ public interface HttpService extends Executor {
     /** The current read holds part of a body that no listener gets. */
     default void onDataDiscarded() {}
 
+    /** The current read has cancelled a call, or the connection has closed before the call's reply. */
+    default void onCallCancelled() {}
+
+    /** Like {@link #execute}, but only after every queue that may still refer to a cancelled call has been worked off. */
+    default void runAfterCancellations(Runnable task) {
+        execute(task);
+    }
+
     default void onReadComplete() {}
 
     /** {@link ServerConnection#hasPendingWrites} may have become false. */

@@ -384,6 +384,7 @@ public final class InferenceStream implements RequestListener {
         incoming = null;
         while (!messages.isEmpty()) {
             messages.remove().close();
+            stream.getConnection().holdCancelledStream();
         }
     }
 }
