@@ -12,7 +12,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
 import java.net.URLEncoder;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +38,7 @@ final class EventLoopShard {
     private final GatewayDiscovery discovery;
     private final RoutedCall.Context callContext;
     private final LinkedHashMap<String, ModelState> modelStates = new LinkedHashMap<>(16, 0.75f, true);
-    private final Set<RoutedCall> calls = new LinkedHashSet<>();
+    private final CheckSchedule calls = new CheckSchedule();
     private final CompletableFuture<Void> firstConnection = new CompletableFuture<>();
     private final Runnable checkTask = this::checkProgress;
     private boolean checkScheduled;
@@ -64,7 +63,7 @@ final class EventLoopShard {
                 detector,
                 settings.discovery() ? discovery::pollGateway : gateway -> {},
                 counters,
-                calls::remove);
+                calls);
     }
 
     void start() {
@@ -136,7 +135,7 @@ final class EventLoopShard {
             call.endWithoutResult("the caller is closed");
             return call;
         }
-        calls.add(call);
+        calls.addCall(call);
         scheduleCheck();
         if (request.isInference()) {
             refreshProfile(request.modelName(), request.fields());
@@ -207,14 +206,14 @@ final class EventLoopShard {
     private void checkCalls() {
         long nowNanos = System.nanoTime();
         long clockNanos = clock.getNanos();
-        for (RoutedCall call : calls.toArray(new RoutedCall[0])) {
+        for (RoutedCall call : calls.listDueCalls(nowNanos)) {
             call.checkProgress(nowNanos, clockNanos);
         }
     }
 
     void close() {
         closed = true;
-        List.copyOf(calls).forEach(call -> call.endWithoutResult("the caller is closed"));
+        calls.listCalls().forEach(call -> call.endWithoutResult("the caller is closed"));
         discovery.close();
     }
 }

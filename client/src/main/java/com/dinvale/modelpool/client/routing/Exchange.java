@@ -39,6 +39,9 @@ abstract class Exchange extends EndpointStream {
         return 1;
     }
 
+    /** Called in each check period in which the connection is silent. */
+    void onSilence() {}
+
     final void setConnection(GatewayConnection connection) {
         this.connection = connection;
     }
@@ -79,8 +82,8 @@ abstract class Exchange extends EndpointStream {
             onOverflow(overflow);
         } else if (endOfStream) {
             finishResponse();
-        } else if (tryReserveResponse()) {
-            Objects.requireNonNull(connection).openWindow(this);
+        } else if (hasLargeResponse()) {
+            Objects.requireNonNull(connection).continueResponse(this);
         }
     }
 
@@ -106,6 +109,10 @@ abstract class Exchange extends EndpointStream {
             onBufferShortage();
         }
         return reserved;
+    }
+
+    final boolean hasLargeResponse() {
+        return body != null && body.isLarge();
     }
 
     final boolean hasPartialResponse() {

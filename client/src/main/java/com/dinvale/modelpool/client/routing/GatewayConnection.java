@@ -50,6 +50,10 @@ final class GatewayConnection extends Http2Endpoint<Exchange> {
     private boolean retired;
     private boolean closed;
     private boolean pingPending;
+
+    /** False if no stream has the start of a large response. */
+    private boolean largeResponsePending;
+
     private long quietSinceNanos;
     private long silenceNanos;
     private long roundTripNanos;
@@ -116,9 +120,12 @@ final class GatewayConnection extends Http2Endpoint<Exchange> {
         }
         long quietNanos = clock.getNanos() - quietSinceNanos;
         silenceNanos = pingPending ? quietNanos - 4 * roundTripNanos : 0;
+        if (isSilent()) {
+            getStreams().forEach(Exchange::onSilence);
+        }
         if (silenceNanos > THRESHOLDS.closeAfterNanos()) {
             retire("no reply to a ping");
-        } else if (quietNanos >= THRESHOLDS.pingAfterNanos() && expectsResponseWithin(quietNanos)) {
+        } else if (!pingPending && quietNanos >= THRESHOLDS.pingAfterNanos() && expectsResponseWithin(quietNanos)) {
             sendPing();
         }
         return true;
@@ -129,20 +136,36 @@ final class GatewayConnection extends Http2Endpoint<Exchange> {
         double expectedCount = 0;
         for (Exchange exchange : getStreams()) {
             expectedCount += exchange.estimateResponseChance(quietNanos);
+            if (expectedCount >= 1) {
+                return true;
+            }
         }
-        return expectedCount >= 1;
+        return false;
     }
 
     /** Lets the responses that have waited for buffers go on. */
     void resumeResponses() {
+        if (!largeResponsePending) {
+            return;
+        }
+        largeResponsePending = false;
         for (Exchange exchange : getStreams()) {
+            largeResponsePending |= exchange.hasLargeResponse();
             if (exchange.tryReserveResponse() && exchange.getReceiveWindowBytes() <= STREAM_WINDOW_BYTES / 2) {
                 getContext().executor().execute(() -> openWindow(exchange));
             }
         }
     }
 
-    void openWindow(Exchange exchange) {
+    /** Lets the large response of {@code exchange} go on, now or as soon as it has its buffers. */
+    void continueResponse(Exchange exchange) {
+        largeResponsePending = true;
+        if (exchange.tryReserveResponse()) {
+            openWindow(exchange);
+        }
+    }
+
+    private void openWindow(Exchange exchange) {
         refillWindow(exchange, STREAM_WINDOW_BYTES);
     }
 

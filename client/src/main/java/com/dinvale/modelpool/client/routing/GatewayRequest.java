@@ -3,6 +3,7 @@ package com.dinvale.modelpool.client.routing;
 import com.dinvale.modelpool.api.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.AsciiString;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -23,6 +24,26 @@ public record GatewayRequest(
         long startNanos,
         long timeoutNanos) {
     public static final long NO_TIMEOUT = Long.MAX_VALUE;
+
+    private static final AsciiString TENANT = AsciiString.cached(Caller.TENANT_HEADER);
+
+    /** The limit on the varying fields of a header block. */
+    private static final int MAX_VARYING_LENGTH = 126;
+
+    /** Adds the tenant to {@code varyingFields}, and returns the other fields, which then repeat from call to call. */
+    List<AsciiString> extractTenant(List<String> varyingFields) {
+        int index = fields.indexOf(TENANT);
+        if (index % 2 != 0
+                || index != fields.lastIndexOf(TENANT)
+                || fields.get(index + 1).length() > MAX_VARYING_LENGTH) {
+            return fields;
+        }
+        varyingFields.add(Caller.TENANT_HEADER);
+        varyingFields.add(fields.get(index + 1).toString());
+        List<AsciiString> others = new ArrayList<>(fields);
+        others.subList(index, index + 2).clear();
+        return others;
+    }
 
     /** Equal for requests with the same key, tenant and priority. */
     int hashSender() {

@@ -62,8 +62,13 @@ final class LatencySeries {
 
     /** Whether an attempt of this age already is the strongest evidence that one sample can be. */
     boolean isOverdue(long ageNanos) {
+        return meanNanos > 0 && ageNanos > getOverdueNanos();
+    }
+
+    /** Returns the age beyond which an attempt is overdue, unless there has been no result yet. */
+    long getOverdueNanos() {
         Thresholds thresholds = Thresholds.DEFAULT;
         double unitNanos = Math.max(thresholds.computeMinUnitNanos(meanNanos), 2 * deviationNanos);
-        return meanNanos > 0 && ageNanos > meanNanos + thresholds.maxSampleUnits() * unitNanos;
+        return (long) (meanNanos + thresholds.maxSampleUnits() * unitNanos);
     }
 }

@@ -28,6 +28,9 @@ final class RoutedCall {
             EnumSet.of(Reason.NO_CAPACITY, Reason.QUOTA_EXCEEDED, Reason.DEADLINE);
     private static final long MIN_REPORTED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** A model's deadline or latency may fall while a call waits. */
+    private static final long MAX_CHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     /** What the calls of a shard share. */
     record Context(
             EventLoop loop,
@@ -37,7 +40,10 @@ final class RoutedCall {
             SlownessDetector detector,
             Consumer<Gateway> pollGateway,
             RouterCounters counters,
-            Consumer<RoutedCall> onEnd) {}
+            CheckSchedule schedule) {}
+
+    /** Belongs to the {@link CheckSchedule}. */
+    int scheduleIndex = CheckSchedule.NO_INDEX;
 
     private final Context context;
     private final GatewayRequest request;
@@ -62,6 +68,10 @@ final class RoutedCall {
         nextAttemptNanos = request.startNanos();
     }
 
+    long getStartNanos() {
+        return request.startNanos();
+    }
+
     /** May change while the call runs, when a gateway describes the model. */
     private long getTimeoutNanos() {
         ModelProfile profile = model.profile;
@@ -82,12 +92,25 @@ final class RoutedCall {
         checkProgress(System.nanoTime(), context.clock().getNanos());
     }
 
-    /** Runs once per check period. Most calls end long before their deadline, so its timer starts only near it. */
+    /** Runs in each check period in which the call is due. */
     void checkProgress(long nowNanos, long clockNanos) {
         if (ended) {
             return;
         }
         long remainingNanos = getTimeoutNanos() - (nowNanos - request.startNanos());
+        checkAttempts(nowNanos, clockNanos, remainingNanos);
+        if (attemptCount == 1 && attempts.size() == 1 && model.profile.isKnown()) {
+            // Until then, only the attempt's failure or its connection's silence can give a check something to do.
+            long suspectAgeNanos = Math.min(model.latencies.getOverdueNanos(), getTimeoutNanos() / 2);
+            long delayNanos = Math.min(
+                    suspectAgeNanos - (clockNanos - attempts.getFirst().startClockNanos),
+                    remainingNanos - 2 * THRESHOLDS.checkPeriodNanos());
+            context.schedule().setDueNanos(this, nowNanos + Math.min(delayNanos, MAX_CHECK_DELAY_NANOS));
+        }
+    }
+
+    /** Most calls end long before their deadline, so its timer starts only near it. */
+    private void checkAttempts(long nowNanos, long clockNanos, long remainingNanos) {
         if (deadlineTimer == null && remainingNanos < 2 * THRESHOLDS.checkPeriodNanos()) {
             deadlineTimer = context.loop().schedule(this::checkDeadline, remainingNanos, TimeUnit.NANOSECONDS);
         }
@@ -162,7 +185,7 @@ final class RoutedCall {
 
     private void sendAttempt(Selection selection) {
         boolean duplicate = possiblyExecuted || !attempts.isEmpty();
-        List<String> fields = new ArrayList<>(6);
+        List<String> fields = new ArrayList<>(8);
         // The gateway applies the model's deadline itself, and may know a newer one. Only a retry has less time.
         long timeoutNanos = attemptCount > 0 && model.profile.isKnown() ? getTimeoutNanos() : request.timeoutNanos();
         long elapsedNanos = System.nanoTime() - request.startNanos();
@@ -191,7 +214,8 @@ final class RoutedCall {
         attemptCount++;
         Attempt attempt = new Attempt(selection);
         attempts.add(attempt);
-        Http2Headers headers = attempt.gateway.createHeaders(request.method(), request.path(), request.fields());
+        Http2Headers headers =
+                attempt.gateway.createHeaders(request.method(), request.path(), request.extractTenant(fields));
         attempt.connection.startExchange(attempt, headers, fields, request.body());
     }
 
@@ -206,6 +230,7 @@ final class RoutedCall {
     private void handleFailure(Attempt attempt, GatewayResponse response, Failure failure) {
         model.fallback = failure.fallback().isEmpty() ? model.fallback : failure.fallback();
         lastFailure = failure;
+        context.schedule().requestCheck(this);
         boolean overload = failure.reason().getOutcome() == Outcome.OVERLOAD;
         boolean gatewayRefused = failure.reason() == Reason.DRAINING || failure.reason() == Reason.POLICY_STALE;
         possiblyExecuted |= !overload;
@@ -261,6 +286,7 @@ final class RoutedCall {
     private void handleLoss(Attempt attempt, String cause, boolean reachedGateway) {
         possiblyExecuted |= reachedGateway;
         lossCause = " (" + cause + ")";
+        context.schedule().requestCheck(this);
         if (!attempts.isEmpty()) {
             return;
         }
@@ -326,7 +352,7 @@ final class RoutedCall {
         }
         attempts.clear();
         releaseBody();
-        context.onEnd().accept(this);
+        context.schedule().removeCall(this);
     }
 
     private void releaseBody() {
@@ -443,6 +469,11 @@ final class RoutedCall {
             if (!bodyReleased && request.body().readableBytes() > BufferBudget.MAX_SMALL_BYTES) {
                 releaseBody();
             }
+        }
+
+        @Override
+        void onSilence() {
+            context.schedule().requestCheck(RoutedCall.this);
         }
 
         @Override
