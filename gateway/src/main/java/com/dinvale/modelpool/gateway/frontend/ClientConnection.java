@@ -239,6 +239,11 @@ final class ClientConnection implements Executor {
         return classifier.getTrafficClass() == TrafficClass.CRITICAL;
     }
 
+    /** Whether the recent calls were large on average, and none was critical. */
+    boolean hasBulkUploads() {
+        return !recentlyCritical && classifier.hasMostlyBulkUploads();
+    }
+
     /** Called once per call, as soon as it is known to be large or small. */
     void recordCall(boolean critical, long bodyBytes) {
         callCount++;
@@ -357,7 +362,8 @@ final class ClientConnection implements Executor {
             maxReadBytes = ReadScheduler.adjustReadBytes(maxReadBytes, upload ? 0 : nowNanos - startNanos);
         }
         if (!throttled && !moving && !isExempt(nowNanos)) {
-            ReadKind kind = nowNanos - criticalUntilNanos < 0 ? ReadKind.MIXED : upload ? ReadKind.UPLOAD : ReadKind.FLOOD;
+            ReadKind kind =
+                    nowNanos - criticalUntilNanos < 0 ? ReadKind.MIXED : upload ? ReadKind.UPLOAD : ReadKind.FLOOD;
             loop.readScheduler.recordRead(this, kind, nowNanos);
         }
     }

@@ -233,6 +233,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         if (body.getAnnouncedBytes() != RequestBody.UNKNOWN_LENGTH) {
             classifyCall();
         }
+        getExchange().holdBody();
         createBackendCall(true).start();
     }
 

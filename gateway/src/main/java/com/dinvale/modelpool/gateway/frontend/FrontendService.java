@@ -65,13 +65,17 @@ final class FrontendService implements HttpService {
     private static final int MAX_UNCHECKED_STREAMS = MAX_STREAMS / 4;
 
     private static final int CRITICAL_FIRST_WINDOW_BYTES = 256 << 10;
+
+    /** Enough to name a model. It is all that a refused upload costs its sender and this gateway. */
+    private static final int OVERLOAD_FIRST_WINDOW_BYTES = 2 << 10;
+
     private static final long REFUSAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ServerConnection connection;
     private final ClientConnection client;
     private final FrontendState state;
     private final RestApi restApi;
-    private long refusalMemoryEndNanos = System.nanoTime();
+    private long refusalMemoryEndNanos = System.nanoTime() - REFUSAL_MEMORY_NANOS;
 
     /** {@code endpoints} gets the requests that are not for a model or for server metadata, without their headers. */
     static void install(AcceptedConnection accepted, HttpHandler endpoints, boolean http2) {
@@ -131,7 +135,11 @@ final class FrontendService implements HttpService {
         if (client.overloaded) {
             refusalMemoryEndNanos = nowNanos + REFUSAL_MEMORY_NANOS;
         }
-        return client.hasCriticalUploads() && nowNanos - refusalMemoryEndNanos > 0
+        boolean refusing = nowNanos - refusalMemoryEndNanos <= 0;
+        if (refusing && client.hasBulkUploads()) {
+            return OVERLOAD_FIRST_WINDOW_BYTES;
+        }
+        return client.hasCriticalUploads() && !refusing
                 ? CRITICAL_FIRST_WINDOW_BYTES
                 : HTTP2_SETTINGS.streamWindowBytes();
     }

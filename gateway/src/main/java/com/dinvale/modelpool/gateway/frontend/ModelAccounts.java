@@ -83,7 +83,8 @@ final class ModelAccounts {
             String name = unchecked.next();
             synchronized (namesByUse) {
                 ModelAccount account = accounts.get(name);
-                boolean expired = account != null && accounts.size() > RETAINED_COUNT && account.expiryNanos - nowNanos <= 0;
+                boolean expired =
+                        account != null && accounts.size() > RETAINED_COUNT && account.expiryNanos - nowNanos <= 0;
                 if (expired || !policy.hasModel(name)) {
                     dropAccount(name);
                 }

@@ -97,9 +97,7 @@ final class ReadScheduler {
         }
         overBudget = nowNanos - firstReadNanos > ITERATION_BUDGET_NANOS;
         // While any connection waits, each one that has had its turn goes behind it.
-        if (overBudget
-                || isBackedUp()
-                || (!throttled.isEmpty() && ++connection.turnReadCount >= READS_PER_TURN)) {
+        if (overBudget || isBackedUp() || (!throttled.isEmpty() && ++connection.turnReadCount >= READS_PER_TURN)) {
             connection.turnReadCount = 0;
             connection.setThrottled(true);
             throttled.add(connection);

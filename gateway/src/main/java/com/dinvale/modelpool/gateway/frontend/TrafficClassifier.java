@@ -52,6 +52,11 @@ final class TrafficClassifier {
         }
     }
 
+    /** Whether the mean call is a large one of a model that is not critical. */
+    boolean hasMostlyBulkUploads() {
+        return bulkMeanBytes > Limits.INLINE_BYTES;
+    }
+
     TrafficClass getTrafficClass() {
         return trafficClass;
     }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -114,17 +115,23 @@ class ContainmentTest {
         for (int count = 0; count < refusedCallCount; count++) {
             grpc.callMethod("ModelInfer", createRequest("QUOTA_EXCEEDED", new byte[1]));
         }
-        long earlierCount = fixture.state.throttleCount.sum();
+        AtomicLong throttleCount = new AtomicLong();
         fixture.visitConnections(connection -> {
+            long startNanos = System.nanoTime();
+            connection.getLoop().readScheduler.recordRead(connection, ReadKind.FLOOD, startNanos);
             connection.setThrottled(false);
-            connection.getLoop().readScheduler.recordRead(connection, ReadKind.FLOOD, System.nanoTime() - 1_000_000_000);
+            while (System.nanoTime() - startNanos < 2_000_000) {
+                Thread.onSpinWait();
+            }
+            long earlierCount = fixture.state.throttleCount.sum();
             connection.recordCriticalCall(System.nanoTime());
             for (int count = 0; count < 20; count++) {
                 connection.recordRefusalRead(true);
             }
             connection.finishRead();
+            throttleCount.set(fixture.state.throttleCount.sum() - earlierCount);
         });
-        return fixture.state.throttleCount.sum() - earlierCount;
+        return throttleCount.get();
     }
 
     @Test

@@ -100,6 +100,46 @@ class EarlyAdmissionTest {
         assertThat(readFirstWindowAfterCall("critical")).isEqualTo(65_535);
     }
 
+    /** Sends a large call that is refused, and returns the first window that follows. */
+    private int refuseBulkUpload() throws IOException {
+        fixture.overQuota = true;
+        client.readResponse(startUpload(createMessage("echo", 1 << 20), HEAD_BYTES));
+        client.callMethod("ServerLive", ServerLiveRequest.newBuilder());
+        client.callMethod("ServerLive", ServerLiveRequest.newBuilder());
+        return client.firstWindowBytes;
+    }
+
+    @Test
+    void refusedUploadsSendOnlyTheirHeads() throws IOException {
+        int windowBytes = refuseBulkUpload();
+        assertThat(windowBytes).isEqualTo(2048);
+        int streamId = startUpload(createMessage("echo", 1 << 20), windowBytes);
+        assertThat(client.readResponse(streamId).trailers()).containsEntry("modelpool-reason", "QUOTA_EXCEEDED");
+        assertThat(client.grantedBytes).doesNotContainKey(streamId);
+    }
+
+    @Test
+    void reducedFirstWindowDoesNotStallABodyThatNamesItsModelLast() throws IOException {
+        int windowBytes = refuseBulkUpload();
+        fixture.overQuota = false;
+        byte[] message = frameMessage(
+                0,
+                createRequest("", new byte[20_000])
+                        .build()
+                        .toByteString()
+                        .concat(createRequest("echo", new byte[0])
+                                .clearInputs()
+                                .clearRawInputContents()
+                                .build()
+                                .toByteString())
+                        .toByteArray());
+        int streamId = startUpload(message, windowBytes);
+        while (client.firstWindowBytes + client.grantedBytes.getOrDefault(streamId, 0L) < message.length) {
+            client.readFrame();
+        }
+        finishUpload(streamId, message, windowBytes);
+    }
+
     @Test
     void otherUploadsEndTheLargerFirstWindow() throws IOException {
         assertThat(readFirstWindowAfterCall("critical")).isEqualTo(256 << 10);

@@ -32,6 +32,7 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
     private boolean started;
     private boolean headOnly;
     private boolean bodyAllowed;
+    private boolean bodyHeld;
     private boolean critical;
     private boolean sharesWindow;
 
@@ -87,6 +88,7 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
         } else if (data.isReadable()) {
             connection.service.onDataDiscarded();
         }
+        restoreFirstWindow();
         if (endOfStream && replyWritten) {
             connection.closeStream(this);
         }
@@ -103,6 +105,22 @@ public final class Http2Exchange extends EndpointStream implements ServerExchang
             bodyAllowed = true;
             this.critical = critical;
             updateWindow();
+        }
+    }
+
+    @Override
+    public void holdBody() {
+        bodyHeld = true;
+    }
+
+    /** A reduced first window restrains only the bodies that are held. Any other gets the rest of the usual one. */
+    void restoreFirstWindow() {
+        if (getReceiveWindowBytes() < Http2CodecUtil.MAX_PADDING
+                && receivedBytes < connection.initialWindowBytes
+                && !bodyAllowed
+                && !bodyHeld
+                && !isOutputComplete()) {
+            connection.refillWindow(this, connection.initialWindowBytes - (int) receivedBytes);
         }
     }
 

@@ -56,10 +56,10 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
     private static final int NO_GOAWAY = -1;
 
     final HttpService service;
+    final int initialWindowBytes;
     int sharingUploadCount;
 
     private final Channel channel;
-    private final int initialWindowBytes;
     private final int maxHeaderBytes;
     private final LingeringClose lingeringClose;
     private final Http2Retirement retirement = new Http2Retirement();
@@ -115,7 +115,7 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
     void holdCancelledStream() {
         service.onCallCancelled();
         if (cancelledStreamCount++ == 0) {
-            service.execute(this::releaseCancelledStreams);
+            releaseCancelledStreams();
         }
     }
 
@@ -224,7 +224,10 @@ public final class Http2ServerConnection extends Http2Endpoint<Http2Exchange> im
     /** Sets how much of a body a client may send before {@link ServerExchange#allowBody}. */
     public void setFirstWindow(int windowBytes) {
         if (changeFirstWindow(windowBytes)) {
-            List.copyOf(getStreams()).forEach(Http2Exchange::updateWindow);
+            for (Http2Exchange exchange : List.copyOf(getStreams())) {
+                exchange.updateWindow();
+                exchange.restoreFirstWindow();
+            }
         }
     }
 

@@ -29,9 +29,9 @@ public interface HttpService extends Executor {
     /** The current read has cancelled a call, or the connection has closed before the call's reply. */
     default void onCallCancelled() {}
 
-    /** Like {@link #execute}, but only after every queue that may still refer to a cancelled call has been worked off. */
+    /** Runs {@code task} on the channel's thread, once no queued work refers to a call that has been cancelled so far. */
     default void runAfterCancellations(Runnable task) {
-        execute(task);
+        task.run();
     }
 
     default void onReadComplete() {}

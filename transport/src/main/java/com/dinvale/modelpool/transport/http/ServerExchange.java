@@ -15,6 +15,9 @@ public interface ServerExchange {
      */
     void allowBody(boolean critical);
 
+    /** The body gets nothing beyond its first window until {@link #allowBody}, also if that window has been reduced. */
+    default void holdBody() {}
+
     /**
      * Writes the whole reply, and takes ownership of {@code body}.
      * {@code headers} must not change afterwards. HTTP/1.1 has no {@code trailers}.
