@@ -299,6 +299,28 @@ class ModelPoolClientTest {
     }
 
     @Test
+    void mediumRequestLeavesTheSmallOnesOnTheRoutingLoop() {
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        try (ScriptedGateway gateway = new ScriptedGateway(clock, 0, Security.LOOPBACK, /* ioLoopCount= */ 1);
+                ModelPoolClient client = createBuilder(gateway).build()) {
+            for (int index = 0; index < 100; index++) {
+                assertThat(client.inferAsync(REQUEST).join()).isInstanceOf(Result.class);
+            }
+            assertThat(client.inferAsync(createRequest(new byte[40 << 10], TIMEOUT))
+                            .join())
+                    .isInstanceOf(Result.class);
+            assertThat(client.inferAsync(REQUEST).join()).isInstanceOf(Result.class);
+
+            gateway.ioLoops.getBulkLoops().getFirst().execute(resumed::join);
+            try {
+                assertThat(client.inferAsync(REQUEST).join()).isInstanceOf(Result.class);
+            } finally {
+                resumed.complete(null);
+            }
+        }
+    }
+
+    @Test
     void cancellationAndCloseEndTheCall() throws InterruptedException {
         first.holding = true;
         CompletableFuture<InferenceReply> pending;

@@ -12,6 +12,7 @@ import com.dinvale.modelpool.gateway.backend.InferenceBackend;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
 import com.dinvale.modelpool.gateway.frontend.KeyMode;
 import com.dinvale.modelpool.testing.ResponsiveClock;
+import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.Transport;
@@ -31,6 +32,7 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
             new PolicySnapshot(Policy.newBuilder().setRevision(1).build());
 
     final NodeLoop loop = new NodeLoop("scripted-gateway");
+    final IoLoops ioLoops;
     final List<Long> arrivalNanos = new CopyOnWriteArrayList<>();
     final AtomicInteger cancelCount = new AtomicInteger();
     final AtomicInteger heldCount = new AtomicInteger();
@@ -45,10 +47,15 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
     private boolean closed;
 
     ScriptedGateway(ResponsiveClock clock, int port, Security security) {
+        this(clock, port, security, /* ioLoopCount= */ 0);
+    }
+
+    ScriptedGateway(ResponsiveClock clock, int port, Security security, int ioLoopCount) {
+        ioLoops = IoLoops.startLoops(loop, 0, ioLoopCount);
         this.clock = clock;
         clock.addLoop(loop);
         frontend = Frontend.start(
-                new Transport(loop, security),
+                new Transport(loop, security, ioLoops),
                 this,
                 new Frontend.Settings(
                         new Address("127.0.0.1", 0), new Address("127.0.0.1", port), KeyMode.IGNORED, Duration.ZERO),
@@ -138,6 +145,7 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
             clock.removeLoop(loop);
             frontend.close();
             loop.close();
+            ioLoops.close();
         }
     }
 }

@@ -13,7 +13,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
-import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import java.io.File;
 import java.io.IOException;
@@ -129,11 +128,11 @@ public final class TlsCredentials {
 
     /** Returns the role in the peer's verified certificate, or null if it presented none. */
     public static @Nullable NodeRole findPeerRole(Channel channel) {
-        Attribute<@Nullable NodeRole> role = channel.attr(PEER_ROLE);
-        if (role.get() == null) {
-            role.set(readPeerRole(channel));
+        // A missing certificate is cached too, because the session reports it with an exception.
+        if (!channel.hasAttr(PEER_ROLE)) {
+            channel.attr(PEER_ROLE).set(readPeerRole(channel));
         }
-        return role.get();
+        return channel.attr(PEER_ROLE).get();
     }
 
     private static @Nullable NodeRole readPeerRole(Channel channel) {

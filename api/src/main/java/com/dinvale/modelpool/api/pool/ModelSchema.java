@@ -29,6 +29,9 @@ public final class ModelSchema {
     /** The limit on the body of any inference request, and the upper bound of {@code max_request_size}. */
     public static final int MAX_REQUEST_BYTES = 64 << 20;
 
+    /** A gateway moves a connection to an I/O thread after a body above this size, so clients send those on another one. */
+    public static final int MAX_SMALL_BODY_BYTES = 32 << 10;
+
     /** Rises with each release that adds a key to the pool file, or a field of the policy that nodes must obey. */
     public static final int VERSION = 2;
 

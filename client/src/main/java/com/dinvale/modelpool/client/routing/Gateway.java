@@ -3,6 +3,7 @@ package com.dinvale.modelpool.client.routing;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PauseAwareClock;
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.client.routing.GatewayConnection.Verdict;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -133,7 +134,7 @@ final class Gateway {
     /** Returns null if the gateway is not connected or has no free stream. */
     @Nullable
     GatewayConnection findConnection(int bodyBytes) {
-        boolean prefersLarge = bodyBytes > BufferBudget.MAX_SMALL_BYTES || !small.connection.canSend();
+        boolean prefersLarge = bodyBytes > ModelSchema.MAX_SMALL_BODY_BYTES || !small.connection.canSend();
         return prefersLarge && large.connection.canSend()
                 ? large.connection
                 : small.connection.canSend() ? small.connection : null;

@@ -30,8 +30,10 @@ final class ClientKeys {
     private final KeyMode mode;
     private final MessageDigest sha256 = Digests.createSha256();
 
-    /** A call is checked at its headers, at its model's name and at its last byte, but hashed once. */
+    /** A call is checked at its headers, at its model's name and at its last byte, and most calls repeat the last key. */
     private @Nullable String lastKey;
+
+    private byte @Nullable [] lastKeyBytes;
 
     private long lastRevision;
     private @Nullable ClientKey lastGrant;
@@ -125,12 +127,16 @@ final class ClientKeys {
         };
     }
 
-    @SuppressWarnings("ReferenceEquality") // Comparing the contents would leak another caller's key through timing.
+    @SuppressWarnings("ReferenceEquality") // String.equals would leak another caller's key through timing.
     private @Nullable ClientKey findGrant(PolicySnapshot policy, String key) {
         if (key != lastKey || policy.getRevision() != lastRevision) {
+            byte[] keyBytes = key.getBytes(ISO_8859_1);
+            if (policy.getRevision() != lastRevision || !MessageDigest.isEqual(keyBytes, lastKeyBytes)) {
+                lastGrant = policy.findKeyByHash(ByteString.copyFrom(sha256.digest(keyBytes)));
+            }
             lastRevision = policy.getRevision();
             lastKey = key;
-            lastGrant = policy.findKeyByHash(ByteString.copyFrom(sha256.digest(key.getBytes(ISO_8859_1))));
+            lastKeyBytes = keyBytes;
         }
         return lastGrant;
     }

@@ -9,7 +9,7 @@ public final class Limits {
 
     public static final int MAX_REPLY_BYTES = 80 << 20;
     /** Bodies up to this size are decoded and encoded on the event loop. */
-    public static final int INLINE_BYTES = 32 << 10;
+    public static final int INLINE_BYTES = ModelSchema.MAX_SMALL_BODY_BYTES;
 
     public static final int MAX_TENSOR_COUNT = 1024;
     /** Applies to model names, versions, request ids and tensor names. */
