@@ -12,13 +12,14 @@ default the bursts of all CPUs coincide, and no thread escapes them.
 """
 
 import argparse
+import multiprocessing
 import os
 import random
-import resource
-import signal
 import subprocess
 import sys
 import time
+from multiprocessing.process import BaseProcess
+from pathlib import Path
 
 MAX_BURST_FACTOR = 5
 
@@ -30,7 +31,7 @@ def occupy_cpu(cpu: int, options: argparse.Namespace, start_time: float, parent_
     mean_burst_s = options.burst_ms / 1000
     end_time = start_time
     while os.getppid() == parent_pid:
-        gap_s, burst_s = (mean_burst_s * min(MAX_BURST_FACTOR, generator.expovariate()) for _ in range(2))
+        gap_s, burst_s = (mean_burst_s * min(MAX_BURST_FACTOR, generator.expovariate(1)) for _ in range(2))
         burst_time = end_time + gap_s * (1 - options.share) / options.share
         end_time = burst_time + burst_s
         time.sleep(max(0, burst_time - time.monotonic()))
@@ -38,20 +39,22 @@ def occupy_cpu(cpu: int, options: argparse.Namespace, start_time: float, parent_
             pass
 
 
-def start_competitor(cpu: int, options: argparse.Namespace, start_time: float) -> int:
-    parent_pid = os.getpid()
-    pid = os.fork()
-    if pid == 0:
-        try:
-            occupy_cpu(cpu, options, start_time, parent_pid)
-        finally:
-            os._exit(0)
-    return pid
+def start_competitor(cpu: int, options: argparse.Namespace, start_time: float) -> BaseProcess:
+    process = multiprocessing.get_context("fork").Process(
+        target=occupy_cpu, args=(cpu, options, start_time, os.getpid())
+    )
+    process.start()
+    return process
 
 
-def stop_competitor(pid: int) -> resource.struct_rusage:
-    os.kill(pid, signal.SIGKILL)
-    return os.wait4(pid, 0)[2]
+def stop_competitors(processes: list[BaseProcess]) -> float:
+    """Returns the CPU time in seconds that `processes` have used."""
+    cpu_s = 0.0
+    for process in processes:
+        if process.is_alive():
+            cpu_s += int(Path(f"/proc/{process.pid}/schedstat").read_text().split()[0]) / 1e9
+        process.kill()
+    return cpu_s
 
 
 def parse_options() -> argparse.Namespace:
@@ -70,16 +73,17 @@ def parse_options() -> argparse.Namespace:
 def main() -> int:
     options = parse_options()
     start_time = time.monotonic()
-    pids = [start_competitor(cpu, options, start_time) for cpu in sorted(os.sched_getaffinity(0))]
+    processes = [start_competitor(cpu, options, start_time) for cpu in sorted(os.sched_getaffinity(0))]
     try:
-        for pid in pids:
-            os.sched_setscheduler(pid, os.SCHED_FIFO, os.sched_param(1))
+        for process in processes:
+            assert process.pid is not None
+            os.sched_setscheduler(process.pid, os.SCHED_FIFO, os.sched_param(1))
         return subprocess.call(options.command)
     except OSError as error:
         sys.exit(f"cannot set SCHED_FIFO or start {options.command[0]}: {error}")
     finally:
-        cpu_s = sum(usage.ru_utime + usage.ru_stime for usage in map(stop_competitor, pids))
-        print(f"withheld {cpu_s / len(pids) / (time.monotonic() - start_time):.1%} of {len(pids)} CPUs")
+        share = stop_competitors(processes) / len(processes) / (time.monotonic() - start_time)
+        print(f"withheld {share:.1%} of {len(processes)} CPUs")
 
 
 if __name__ == "__main__":
