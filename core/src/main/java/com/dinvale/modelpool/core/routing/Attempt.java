@@ -12,6 +12,7 @@ import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.Progress;
 import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.api.proto.Started;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
 import com.dinvale.modelpool.core.routing.health.DigestProfile;
@@ -52,6 +53,7 @@ final class Attempt<P> {
     private long id;
     private long expectedStartNanos;
     private long probedNanos;
+    private int noticeDelayNanos;
 
     /** The link's {@link WorkerSession#getTransferNanos} at the dispatch, or at the last report of progress. */
     private long initialTransferNanos;
@@ -144,6 +146,10 @@ final class Attempt<P> {
             mode = DispatchMode.QUEUE;
             dispatch.setLoweredPriority(lowered).setMode(mode);
         }
+        // An unproven version is judged by the attempts that it has started.
+        noticeDelayNanos =
+                mode == DispatchMode.QUEUE || unproven ? 0 : model.getStartNoticeDelayNanos(deadlineNanos - sentNanos);
+        dispatch.setStartNoticeDelayNanos(noticeDelayNanos);
         id = session.sendDispatch(dispatch, inputs, lastStartNanos, deadlineNanos, this);
         initialTransferNanos = session.getTransferNanos(id);
         route.replicas.onAttemptSent(target, call.criteria, sentNanos);
@@ -161,7 +167,7 @@ final class Attempt<P> {
         if (mode == DispatchMode.QUEUE) {
             awaitResult(transferNanos + model.gateway.roundTrip.getMeanNanos() + target.waitNanos(), sentNanos);
         } else {
-            setTimeout(transferNanos + model.getReplyTimeoutNanos(), Attempt::onStartOverdue);
+            setTimeout(transferNanos + noticeDelayNanos + model.getReplyTimeoutNanos(), Attempt::onStartOverdue);
         }
     }
 
@@ -174,8 +180,11 @@ final class Attempt<P> {
 
     /** The inputs may wait behind those of other attempts. */
     private void onStartOverdue() {
-        long remainingNanos =
-                sentNanos + getTransferNanos() + model.getReplyTimeoutNanos() - model.gateway.scheduler.getNanos();
+        long remainingNanos = sentNanos
+                + getTransferNanos()
+                + noticeDelayNanos
+                + model.getReplyTimeoutNanos()
+                - model.gateway.scheduler.getNanos();
         if (getTransferNanos() > 0 && remainingNanos > 0) {
             setTimeout(remainingNanos, Attempt::onStartOverdue);
         } else {
@@ -191,7 +200,7 @@ final class Attempt<P> {
     /** A refusal or a completion is the last message. {@code outputs} is valid only during this call. */
     void onMessage(WorkerMessage message, P outputs, long nowNanos) {
         switch (message.getBodyCase()) {
-            case STARTED -> onStarted(message.getStarted().getWaitNanos(), nowNanos);
+            case STARTED -> onStarted(message.getStarted(), nowNanos);
             case RESULT_READY -> onResultReady(message.getResultReady().getResultBytes(), nowNanos);
             case CHILD_CALL -> onChildCall(message.getChildCall(), outputs, nowNanos);
             case REFUSED -> onRefused(message.getRefused(), nowNanos);
@@ -204,11 +213,11 @@ final class Attempt<P> {
         }
     }
 
-    private void onStarted(long waitNanos, long nowNanos) {
-        model.gateway.roundTrip.addSample(nowNanos - sentNanos);
+    private void onStarted(Started started, long nowNanos) {
+        model.gateway.roundTrip.addSample(Math.max(0, nowNanos - sentNanos - started.getDelayNanos()));
         setUnconfirmed(true);
         overdue = overdue && call.hasOtherAttempt();
-        awaitResult(waitNanos, nowNanos);
+        awaitResult(started.getWaitNanos() - started.getDelayNanos(), nowNanos);
     }
 
     /** The children have timeouts of their own, so none runs for the attempt meanwhile. */
@@ -295,8 +304,7 @@ final class Attempt<P> {
         expectedStartNanos = nowNanos + waitNanos;
         DigestProfile peers = replica.health.peers;
         setTimeout(
-                waitNanos
-                        + Math.min(peers.serviceTime.getUpperBoundNanos(), peers.getLateNanos())
+                Math.max(0, waitNanos + Math.min(peers.serviceTime.getUpperBoundNanos(), peers.getLateNanos()))
                         + model.getDetectionNanos(),
                 Attempt::probeProgress);
     }

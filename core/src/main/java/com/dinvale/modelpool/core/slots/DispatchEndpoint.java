@@ -199,11 +199,11 @@ public final class DispatchEndpoint<P> {
                 payloads.release(input);
                 throw new IllegalArgumentException("attempt_id " + dispatch.getAttemptId() + " is already in use");
             }
+            long lateNanos = 0;
             if (dispatch.getSentNanos() != 0) {
                 long nowNanos = scheduler.getNanos();
-                cpuPressure.recordLoopDelay(
-                        transit.measureDelayNanos(dispatch.getSentNanos(), payloads.getByteCount(input), nowNanos),
-                        nowNanos);
+                lateNanos = transit.measureDelayNanos(dispatch.getSentNanos(), payloads.getByteCount(input), nowNanos);
+                cpuPressure.recordLoopDelay(lateNanos, nowNanos);
             }
             boolean approved = isApproved(dispatch);
             SlotReplica<P> replica = slots.findAcceptingReplica(
@@ -218,7 +218,7 @@ public final class DispatchEndpoint<P> {
             // A gateway with waiting requests tries a full queue again within one service time.
             replica.gatewayQueues.recordDispatch(
                     getGatewayKey(), dispatch.getWaitingCount(), 2 * replica.getServiceNanos(), scheduler.getNanos());
-            SessionAttempt attempt = new SessionAttempt(dispatch, replica, input);
+            SessionAttempt attempt = new SessionAttempt(dispatch, replica, input, lateNanos);
             attempts.put(dispatch.getAttemptId(), attempt);
             slots.submitAttempt(replica, attempt);
         }
@@ -332,7 +332,7 @@ public final class DispatchEndpoint<P> {
             }
         }
 
-        private final class SessionAttempt extends Attempt<P> {
+        private final class SessionAttempt extends Attempt<P> implements Runnable {
             final SlotReplica<P> replica;
 
             @Nullable
@@ -344,8 +344,17 @@ public final class DispatchEndpoint<P> {
 
             private int callCount;
 
-            SessionAttempt(Dispatch dispatch, SlotReplica<P> replica, P input) {
+            /** Not null while its start notice is delayed. */
+            private Scheduler.@Nullable Timer noticeTimer;
+
+            /** How much longer than the fastest one its dispatch has taken to arrive. */
+            private final long lateNanos;
+
+            private long expectedWaitNanos;
+
+            SessionAttempt(Dispatch dispatch, SlotReplica<P> replica, P input, long lateNanos) {
                 super(dispatch, input, payloads.getByteCount(input), scheduler.getNanos());
+                this.lateNanos = lateNanos;
                 this.replica = replica;
             }
 
@@ -356,18 +365,52 @@ public final class DispatchEndpoint<P> {
 
             @Override
             void onAccepted(long waitNanos) {
-                if (dispatch.getMode() != DispatchMode.QUEUE) {
-                    sendMessage(
-                            WorkerMessage.newBuilder()
-                                    .setStarted(Started.newBuilder()
-                                            .setAttemptId(dispatch.getAttemptId())
-                                            .setWaitNanos(waitNanos)),
-                            null);
+                if (dispatch.getMode() == DispatchMode.QUEUE) {
+                    return;
                 }
+                expectedWaitNanos = waitNanos;
+                // The notice of a late dispatch also tells the gateway soonest that this worker lacks CPU time.
+                if (lateNanos + waitNanos < dispatch.getStartNoticeDelayNanos()) {
+                    noticeTimer = scheduler.schedule(dispatch.getStartNoticeDelayNanos(), this);
+                } else {
+                    sendStartNotice(0);
+                }
+            }
+
+            /** The task of {@link #noticeTimer}. */
+            @Override
+            public void run() {
+                sendDelayedNotice();
+            }
+
+            /** Must precede every other reply, unless that has the result. */
+            private void sendDelayedNotice() {
+                if (noticeTimer != null) {
+                    cancelDelayedNotice();
+                    sendStartNotice(scheduler.getNanos() - arrivalNanos);
+                }
+            }
+
+            private void cancelDelayedNotice() {
+                if (noticeTimer != null) {
+                    noticeTimer.cancel();
+                    noticeTimer = null;
+                }
+            }
+
+            private void sendStartNotice(long delayNanos) {
+                sendMessage(
+                        WorkerMessage.newBuilder()
+                                .setStarted(Started.newBuilder()
+                                        .setAttemptId(dispatch.getAttemptId())
+                                        .setWaitNanos(expectedWaitNanos)
+                                        .setDelayNanos(delayNanos)),
+                        null);
             }
 
             @Override
             void callModels(List<ReplicaExecutor.ModelCall<P>> calls, Consumer<List<RequestOutcome<P>>> receiver) {
+                sendDelayedNotice();
                 pendingCalls = new PendingCalls<>(dispatch.getAttemptId(), callCount, calls, payloads, receiver);
                 callCount += calls.size();
                 if (stopped) {
@@ -385,6 +428,7 @@ public final class DispatchEndpoint<P> {
 
             @Override
             void refuseAttempt(Refused.Cause cause, long freeInNanos) {
+                sendDelayedNotice();
                 attempts.remove(dispatch.getAttemptId());
                 failCalls();
                 if (batch == null) {
@@ -441,6 +485,7 @@ public final class DispatchEndpoint<P> {
                         payloads.release(result);
                     }
                     if (pending) {
+                        sendDelayedNotice();
                         // The digest was revoked while the attempt ran, so its result never leaves the worker.
                         sendRefusal(dispatch, Refused.newBuilder().setCause(Refused.Cause.NOT_APPROVED));
                     }
@@ -471,8 +516,14 @@ public final class DispatchEndpoint<P> {
 
             private void sendOrHoldResult(WorkerMessage.Builder message, @Nullable P result) {
                 int creditBytes = dispatch.getResultCreditBytes();
-                if (result == null || creditBytes == 0 || payloads.getByteCount(result) <= creditBytes) {
+                if (result != null && (creditBytes == 0 || payloads.getByteCount(result) <= creditBytes)) {
+                    cancelDelayedNotice();
                     sendMessage(message, result);
+                    return;
+                }
+                sendDelayedNotice();
+                if (result == null) {
+                    sendMessage(message, null);
                     return;
                 }
                 held = new HeldResult<>(

@@ -69,6 +69,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     boolean promotesProcesses = true;
     final Set<String> prefetchedDigests = new HashSet<>();
     long channelId;
+    int startNoticeDelayNanos;
 
     /** By how much each read advances the core's clock. */
     long readNanos;
@@ -219,6 +220,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
                                 .setModel(model)
                                 .setDigest(DIGEST)
                                 .setMode(mode)
+                                .setStartNoticeDelayNanos(startNoticeDelayNanos)
                                 .setDeadlineNanos(clock.getNanos() + timeoutNanos)
                                 .setStopNanos(clock.getNanos() + stopTimeoutNanos))
                         .build(),

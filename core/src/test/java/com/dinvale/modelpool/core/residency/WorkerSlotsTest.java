@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.api.proto.WorkerMessage.BodyCase;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,32 @@ class WorkerSlotsTest {
             assertThat(worker.replies.get(attemptId).getRefused().getFreeInNanos())
                     .isEqualTo(6 * MILLI);
         });
+    }
+
+    @Test
+    void onlyATimelyResultReplacesTheStartNotice() {
+        FakeWorker worker = new FakeWorker(1, 3, 3);
+        worker.loadModel("critical", 1, 0);
+        worker.startNoticeDelayNanos = (int) (15 * MILLI);
+        FakeWorker.FakeProcess process = worker.processes.getFirst();
+        LongFunction<List<BodyCase>> listReplies = attemptId -> {
+            worker.messages.clear();
+            worker.clock.advanceBy(30 * MILLI);
+            assertThat(worker.getOutcome(attemptId)).isNotEqualTo("PENDING");
+            return worker.messages.stream().map(WorkerMessage::getBodyCase).toList();
+        };
+
+        assertThat(listReplies.apply(worker.sendDispatch("critical", DispatchMode.START_ANY, TIMEOUT_NANOS)))
+                .containsExactly(BodyCase.COMPLETED);
+        assertThat(listReplies.apply(worker.sendDispatch("critical", DispatchMode.START_ANY, 5 * MILLI)))
+                .containsExactly(BodyCase.STARTED, BodyCase.REFUSED);
+        process.invalidInputs.add(worker.lastAttemptId + 1);
+        assertThat(listReplies.apply(worker.sendDispatch("critical", DispatchMode.START_ANY, TIMEOUT_NANOS)))
+                .containsExactly(BodyCase.STARTED, BodyCase.COMPLETED);
+        process.serviceNanos = 20 * MILLI;
+        assertThat(listReplies.apply(worker.sendDispatch("critical", DispatchMode.START_ANY, TIMEOUT_NANOS)))
+                .containsExactly(BodyCase.STARTED, BodyCase.COMPLETED);
+        assertThat(worker.messages.getFirst().getStarted().getDelayNanos()).isEqualTo(15 * MILLI);
     }
 
     @Test

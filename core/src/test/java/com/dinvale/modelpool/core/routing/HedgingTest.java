@@ -48,6 +48,22 @@ class HedgingTest {
                 .allMatch(worker -> worker.links.stream().allMatch(link -> link.closed));
     }
 
+    @Test
+    void shortRequestsNeedNoStartNoticeAndStillSurviveAPausedWorker() {
+        pool.addModel("model", Priority.CRITICAL, 50);
+        IntStream.range(0, 8).forEach(index -> pool.addWorker(1).addReplica("model", 1, 0, () -> MILLISECOND));
+        pool.clock.advanceBy(MILLISECOND);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 2000, 1, 0, 1);
+        pool.clock.advanceBy(5 * SECOND);
+
+        assertThat(pool.messageCounts.getOrDefault("STARTED", 0L)).isLessThan(traffic.requests.size() / 100);
+
+        pool.workers.subList(0, 2).forEach(worker -> worker.setPaused(true));
+        pool.clock.advanceBy(4 * SECOND);
+
+        assertThat(traffic.getLatencyMillis(1, 4, 8)).isBetween(4.0, 10.0);
+    }
+
     /** Pauses {@code worker} for a fraction of the time, in stalls of 40 ms on average. */
     private void startStalls(VirtualPool.Worker worker, double fraction) {
         pool.clock.schedule((long) (pool.random.nextExponential() * 40 * MILLISECOND / fraction), () -> {

@@ -189,6 +189,18 @@ public final class ModelContext {
                 + getDetectionNanos();
     }
 
+    /**
+     * Returns how long a worker may wait for a result that replaces the start notice, which costs both ends as much as the
+     * result does. A stopped worker is noticed that much later, so it is 0 unless requests are short beside {@code remainingNanos}.
+     */
+    public int getStartNoticeDelayNanos(long remainingNanos) {
+        long limitNanos = Math.min(remainingNanos / THRESHOLDS.startNoticeDivisor(), THRESHOLDS.maxStartNoticeDelayNanos());
+        long costNanos = cost.getMeanNanos();
+        return costNanos == 0 || 2 * costNanos > limitNanos + THRESHOLDS.timerSlackNanos()
+                ? 0
+                : (int) Math.min(limitNanos, serviceTime.getUpperBoundNanos() + THRESHOLDS.timerSlackNanos());
+    }
+
     /** Returns how much time an attempt may lose to its replica before it is hedged. */
     public long getToleranceNanos() {
         return isCritical() ? 0 : policy.getDeadlineNanos() / THRESHOLDS.toleranceDivisor();

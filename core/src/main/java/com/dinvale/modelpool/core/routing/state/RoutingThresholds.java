@@ -7,6 +7,8 @@ package com.dinvale.modelpool.core.routing.state;
  * @param transferNanosPerByte the time allowed for sending inputs, so that a large request does not look lost
  * @param lateFactor an execution is late beyond this multiple of the mean service time
  * @param criticalReplyDivisor a critical model's reply timeout is at most its deadline over this, to leave time for a hedge
+ * @param startNoticeDivisor a worker may delay a start notice by at most the request's remaining time over this
+ * @param maxStartNoticeDelayNanos beside a longer request, the cost of a start notice is negligible
  * @param toleranceDivisor other models hedge after losing their deadline over this; shorter delays are not worth the load
  * @param cpuWaitFactor a timeout is extended by this multiple of the wait for a CPU that most workers report
  * @param maxDetectionNanos the most that a tolerance adds to a timeout, so that a dead worker is still noticed
@@ -61,6 +63,8 @@ public record RoutingThresholds(
         long transferNanosPerByte,
         double lateFactor,
         int criticalReplyDivisor,
+        int startNoticeDivisor,
+        long maxStartNoticeDelayNanos,
         int toleranceDivisor,
         int cpuWaitFactor,
         long maxDetectionNanos,
@@ -117,6 +121,8 @@ public record RoutingThresholds(
             /* transferNanosPerByte= */ 20,
             /* lateFactor= */ 1.25,
             /* criticalReplyDivisor= */ 8,
+            /* startNoticeDivisor= */ 16,
+            /* maxStartNoticeDelayNanos= */ 16 * MILLISECOND,
             /* toleranceDivisor= */ 3,
             /* cpuWaitFactor= */ 3,
             /* maxDetectionNanos= */ 250 * MILLISECOND,
