@@ -42,6 +42,7 @@ public final class SlotReplica<P> {
     boolean active;
 
     long expiredNanosAtDeactivation;
+    long chargedUntilAtDeactivation;
 
     /** Whether it has ever had an attempt with a lowered priority. */
     boolean hadLoweredAttempt;
@@ -256,10 +257,10 @@ public final class SlotReplica<P> {
         return attempts;
     }
 
-    /** Returns whether it has no work, and neither it nor its model has a share whose credit grows with time. */
+    /** Returns whether it has no work, and borrows no share. The credit of a share of its own can be added afterwards. */
     boolean isIdle() {
         boolean idle = queue.isEmpty() && batches.isEmpty() && !draining && !executor.needsIdleSlots();
-        for (int index = 0; idle && index < modelReplicas.size(); index++) {
+        for (int index = 0; idle && getReservedShare() == 0 && index < modelReplicas.size(); index++) {
             idle = modelReplicas.get(index).getReservedShare() == 0;
         }
         return idle;

@@ -11,10 +11,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +32,10 @@ public final class SlotScheduler<P> {
     private final SlotTable<P> table;
     private final List<Slot<P>> slots;
     private final Map<String, List<SlotReplica<P>>> replicasByModel = new HashMap<>();
-    /** The replicas whose state may change with time, oldest first. Thousands of others may be idle, and cost nothing. */
+    /** The replicas that every event visits, oldest first. Thousands of others may be idle, and cost nothing. */
     private final List<SlotReplica<P>> replicas = new ArrayList<>();
+
+    private final Set<SlotReplica<P>> replicasWithShare = new LinkedHashSet<>();
     /** Those that began to drain while they were idle. They stay out of {@link #replicas}, which every event scans. */
     private final Queue<SlotReplica<P>> drainedIdleReplicas = new ArrayDeque<>();
     /** For each priority, the slot time that has expired in all. An idle replica discards its part when it returns. */
@@ -109,6 +113,7 @@ public final class SlotScheduler<P> {
             String model, String digest, Priority priority, ReplicaExecutor<P> executor, Runnable onDrained) {
         SlotReplica<P> replica = new SlotReplica<>(model, digest, priority, executor, onDrained, new SlotUsage(limits));
         replica.sequence = addedCount++;
+        replica.chargedUntilAtDeactivation = chargedUntilNanos;
         replica.modelReplicas = replicasByModel.computeIfAbsent(model, _ -> new ArrayList<>(1));
         replica.modelReplicas.add(replica);
         activateReplica(replica);
@@ -119,6 +124,7 @@ public final class SlotScheduler<P> {
         if (!replica.active) {
             replica.active = true;
             replica.usage.discardSlotTime(getExpiredNanos(replica) - replica.expiredNanosAtDeactivation);
+            replica.usage.charge(chargedUntilNanos - replica.chargedUntilAtDeactivation, 0, false);
             int index = replicas.size();
             while (index > 0 && replicas.get(index - 1).sequence > replica.sequence) {
                 index--;
@@ -138,6 +144,7 @@ public final class SlotScheduler<P> {
             if (replica.isIdle()) {
                 replica.active = false;
                 replica.expiredNanosAtDeactivation = getExpiredNanos(replica);
+                replica.chargedUntilAtDeactivation = chargedUntilNanos;
                 replica.usage.clearClaims();
             } else {
                 replicas.set(keptCount++, replica);
@@ -151,7 +158,9 @@ public final class SlotScheduler<P> {
     /** Returns the slots that are neither exclusive nor part of a guaranteed share. */
     public double getUnreservedSlots() {
         return table.getSharedCount()
-                - replicas.stream().mapToDouble(SlotReplica::getReservedShare).sum();
+                - replicasWithShare.stream()
+                        .mapToDouble(SlotReplica::getReservedShare)
+                        .sum();
     }
 
     /** Returns the exclusive slots of the replicas that accept attempts. */
@@ -163,7 +172,7 @@ public final class SlotScheduler<P> {
 
     /** Returns the guaranteed shares of the replicas that accept attempts. */
     public double sumReadyShares() {
-        return replicas.stream()
+        return replicasWithShare.stream()
                 .filter(replica -> replica.accepting)
                 .mapToDouble(SlotReplica::getReservedShare)
                 .sum();
@@ -179,6 +188,11 @@ public final class SlotScheduler<P> {
         chargeSlotTime();
         replica.modelReplicas.forEach(this::activateReplica);
         replica.usage.setShare(reservedShare);
+        if (reservedShare > 0) {
+            replicasWithShare.add(replica);
+        } else {
+            replicasWithShare.remove(replica);
+        }
         if (exclusiveSlotCount == replica.getExclusiveSlotCount()) {
             return;
         }
@@ -203,7 +217,7 @@ public final class SlotScheduler<P> {
     public void drainReplica(SlotReplica<P> replica) {
         replica.accepting = false;
         replica.draining = true;
-        if (replica.active || replica.getExclusiveSlotCount() > 0) {
+        if (replica.active || replica.getExclusiveSlotCount() > 0 || replica.getReservedShare() > 0) {
             setReserve(replica, 0, 0);
         } else {
             drainedIdleReplicas.add(replica);

@@ -76,7 +76,7 @@ final class SlotUsage {
         recentNanos = Math.max(0, recentNanos - nanos);
     }
 
-    /** Does what a charge would do to a replica that has no attempt, and whose model has no share. */
+    /** Does what a charge would do to a replica that has no attempt, and borrows no share. */
     void clearClaims() {
         lagNanos = 0;
         modelCreditNanos = 0;
