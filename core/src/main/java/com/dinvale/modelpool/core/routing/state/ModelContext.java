@@ -194,7 +194,8 @@ public final class ModelContext {
      * result does. A stopped worker is noticed that much later, so it is 0 unless requests are short beside {@code remainingNanos}.
      */
     public int getStartNoticeDelayNanos(long remainingNanos) {
-        long limitNanos = Math.min(remainingNanos / THRESHOLDS.startNoticeDivisor(), THRESHOLDS.maxStartNoticeDelayNanos());
+        long limitNanos =
+                Math.min(remainingNanos / THRESHOLDS.startNoticeDivisor(), THRESHOLDS.maxStartNoticeDelayNanos());
         long costNanos = cost.getMeanNanos();
         return costNanos == 0 || 2 * costNanos > limitNanos + THRESHOLDS.timerSlackNanos()
                 ? 0
