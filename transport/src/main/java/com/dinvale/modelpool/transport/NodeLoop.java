@@ -19,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +32,9 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     /** Keeps due times from overflowing. */
     private static final long MAX_DELAY_NANOS = Long.MAX_VALUE / 4;
 
+    /** Linux may extend a sleep by this much. */
+    private static final long TIMER_SLACK_NANOS = 50_000;
+
     private final long originNanos = System.nanoTime();
     private final TimerWheel timers = new TimerWheel();
     private final Queue<Runnable> iterationEndTasks = new ArrayDeque<>();
@@ -39,6 +43,8 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     private volatile @Nullable Thread thread;
     private int eventDepth;
     private long eventCount;
+    private long minPollIntervalNanos;
+    private long pausedNanos;
 
     public NodeLoop(String threadName) {
         this(threadName, Thread.NORM_PRIORITY);
@@ -103,6 +109,19 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
      */
     public void runAtIterationEnd(Runnable task) {
         iterationEndTasks.add(task);
+    }
+
+    /**
+     * Unless a task or a timer is due, the loop pauses until {@code intervalNanos} after its last poll of the sockets. No
+     * socket or other thread wakes it meanwhile. Must be called on the loop.
+     */
+    void setMinPollInterval(long intervalNanos) {
+        minPollIntervalNanos = intervalNanos;
+    }
+
+    /** Returns the total time of the pauses that a {@link PollCoalescer} has caused. Must be called on the loop. */
+    public long getPausedNanos() {
+        return pausedNanos;
     }
 
     /** Starts an event, during which each {@link EventClock} is read once. Must be followed by {@link #endEvent}. Events may nest. */
@@ -217,6 +236,9 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
 
         @Override
         protected int runIo() {
+            if (minPollIntervalNanos > 0 && !hasTasks()) {
+                pauseUntilNextPoll();
+            }
             int eventCount = super.runIo();
             polledNanos = getNanos() - originNanos;
             // Behind the waiting tasks, which may hold the reply whose timeout is due.
@@ -224,6 +246,16 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
                 execute(expiryTask);
             }
             return eventCount;
+        }
+
+        private void pauseUntilNextPoll() {
+            long nowNanos = getNanos();
+            long pauseNanos =
+                    Math.min(originNanos + polledNanos + minPollIntervalNanos - nowNanos, delayNanos(nowNanos));
+            if (pauseNanos > TIMER_SLACK_NANOS) {
+                LockSupport.parkNanos(pauseNanos - TIMER_SLACK_NANOS);
+                pausedNanos += pauseNanos;
+            }
         }
 
         private void expireTimers() {

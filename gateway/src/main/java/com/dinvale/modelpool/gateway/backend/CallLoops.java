@@ -30,6 +30,9 @@ public final class CallLoops implements AutoCloseable {
      */
     private static final double MAX_SLEEPS_PER_SECOND = 400;
 
+    /** The pauses of a {@code PollCoalescer} are few and long, so each of this length counts as one more sleep. */
+    private static final long PAUSE_NANOS_PER_SLEEP = 250_000;
+
     /** The hand-overs add at least a quarter, so the routing loop alone can do what takes all loops this many CPUs. */
     private static final double MIN_SPREAD_CPU_COUNT = 1.25;
 
@@ -88,7 +91,8 @@ public final class CallLoops implements AutoCloseable {
                     .sum();
         }
         Libc.callFunction(getrusage, RUSAGE_THREAD, usage.address(), 0, 0);
-        long sleepCount = usage.getAtIndex(JAVA_LONG, VOLUNTARY_SWITCHES_INDEX);
+        long sleepCount = usage.getAtIndex(JAVA_LONG, VOLUNTARY_SWITCHES_INDEX)
+                + routingLoop.getPausedNanos() / PAUSE_NANOS_PER_SLEEP;
         double elapsedNanos = (double) Math.max(1, nowNanos - sampledNanos);
         recordUtilization(
                 (double) (cpuNanos - sampledCpuNanos) / elapsedNanos,

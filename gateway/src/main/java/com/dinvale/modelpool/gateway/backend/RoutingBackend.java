@@ -12,6 +12,7 @@ import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.PollCoalescer;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
     private final NodeLoop loop;
     private final WorkerLinks links;
     private final DegradedPeriod degradedPeriod;
+    private final PollCoalescer pollCoalescer;
     private boolean warmedUp;
     private boolean stopping;
 
@@ -35,6 +37,7 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
         this.router = router;
         loop = transport.getLoop();
         links = new WorkerLinks(transport, router);
+        pollCoalescer = new PollCoalescer(loop, router::getActiveCallCount);
         degradedPeriod = new DegradedPeriod(REACHABILITY_PERIOD_NANOS, loop.getNanos());
         reachabilityTimer = transport.getLoop().scheduleRepeating(REACHABILITY_PERIOD_NANOS, () -> {
             degradedPeriod.recordSample(!warmedUp || isImpaired(), loop.getNanos());
@@ -75,6 +78,7 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
 
     @Override
     public @Nullable CallHandle<ByteBuf> startCall(InferenceCall<ByteBuf> call) {
+        pollCoalescer.recordCall();
         loop.startEvent();
         try {
             return router.startCall(call);
