@@ -102,6 +102,21 @@ class ProgramParametersTest extends ProgramFixture {
     }
 
     @Test
+    void integersBeyond64BitsStayNumbers() {
+        String digits = BigInteger.TEN.shiftLeft(Long.SIZE).toString();
+        List<Parameter> parameters = List.of(
+                new Parameter(MESSAGE, "", "number", new Parameter.Json(digits)),
+                new Parameter(MESSAGE, "", "long", new Parameter.Json("-" + "7".repeat(2000))),
+                new Parameter(MESSAGE, "", "text", digits),
+                new Parameter(MESSAGE, "", "nested", new Parameter.Json("[" + digits + ",\"" + digits + "\"]")));
+
+        Reply reply = sendRequest(ParameterRecords.encodeParameters(parameters));
+
+        reply.requireOutput();
+        assertThat(reply.parameters()).containsAll(parameters);
+    }
+
+    @Test
     void whatCannotPassUnchangedFailsWithItsCause() {
         assertThat(sendParameter("scale", Double.NaN))
                 .returns(Completed.Status.INVALID_INPUT, Completed::getStatus)
