@@ -38,7 +38,7 @@ def start_instance() -> int:
         home = parent / str(index)
         home.mkdir()
         fcntl.flock(os.open(home, os.O_RDONLY), fcntl.LOCK_EX)
-    os.environ.update(HOME=str(home), TMPDIR=str(home))
+    os.environ.update(HOME=str(home), TMPDIR=f"{os.environ['TMPDIR']}/i/{index}")
     tempfile.tempdir = None
     return index
 

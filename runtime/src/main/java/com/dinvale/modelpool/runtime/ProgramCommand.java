@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.runtime;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import java.io.File;
@@ -20,6 +21,9 @@ final class ProgramCommand {
     /** It fits the runtime's headroom. */
     private static final long MIN_JAVA_HEAP_BYTES = 16 << 20;
 
+    /** Leaves 47 of the 107 bytes of a socket's path to the program. Python's multiprocessing needs 32. */
+    private static final int MAX_TMPDIR_BYTES = 60;
+
     private ProgramCommand() {}
 
     /**
@@ -27,9 +31,11 @@ final class ProgramCommand {
      * A socket's path is limited to 107 bytes, which a data directory may exceed.
      */
     static Path getSocket(LoadRequest request) throws IOException {
-        return Path.of("/proc/" + ThreadIds.getCurrent() + "/cwd")
-                .resolve(request.directory())
-                .resolve("model.sock");
+        return getShortPath(request.directory()).resolve("model.sock");
+    }
+
+    private static Path getShortPath(Path relativePath) throws IOException {
+        return Path.of("/proc/" + ThreadIds.getCurrent() + "/cwd").resolve(relativePath);
     }
 
     static ProcessBuilder createBuilder(
@@ -46,8 +52,11 @@ final class ProgramCommand {
                 .redirectInput(new File("/dev/null"));
         Map<String, String> environment = builder.environment();
         String home = homeDirectory.toAbsolutePath().toString();
-        environment.putAll(
-                Map.of("HOME", home, "TMPDIR", home, "PYTHONDONTWRITEBYTECODE", "1", "PYTHONUNBUFFERED", "1"));
+        String temporaryDirectory = home.getBytes(UTF_8).length <= MAX_TMPDIR_BYTES
+                ? home
+                : getShortPath(homeDirectory).toString();
+        environment.putAll(Map.of(
+                "HOME", home, "TMPDIR", temporaryDirectory, "PYTHONDONTWRITEBYTECODE", "1", "PYTHONUNBUFFERED", "1"));
         // More threads than a request has slots would only take turns.
         String threads = Integer.toString(Math.min(request.threadCount(), request.slotCount()));
         environment.putAll(Map.of("OMP_NUM_THREADS", threads, "OPENBLAS_NUM_THREADS", threads));

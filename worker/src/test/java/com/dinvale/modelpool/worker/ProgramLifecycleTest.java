@@ -191,6 +191,35 @@ class ProgramLifecycleTest extends ProgramFixture {
         assertThat(sendRawResponse(response.replace(number, "7000.000"))).isEqualTo(Completed.Status.OK);
     }
 
+    /** The response is valid for the datatype FP64, so only the conversion to the declared one can fail. */
+    @ParameterizedTest
+    @CsvSource({"FP16, 7e4, 7e3", "FP32, 1e39, 1e38", "INT8, 128, 127", "UINT64, -1, 1e19", "INT32, 0.5, 5"})
+    void outputBeyondTheRangeOfItsDeclaredDatatypeIsNoResult(String datatype, double invalid, double valid)
+            throws IOException {
+        worker.loadModel(createModel(
+                "modelpool.json",
+                "{\"protocol_version\": 1, \"command\": [\"python3\", \"program.py\"]}",
+                "program.py",
+                Files.readString(Path.of("src/test/python/program.py"))
+                        .replace(
+                                "\"outputs\": TENSORS", "\"outputs\": [dict(name='y', datatype='" + datatype + "')]")));
+        String body = "{\"outputs\":[{\"name\":\"y\",\"datatype\":\"FP64\",\"shape\":[1],\"data\":[%10s]}]}";
+        String response =
+                "HTTP/1.1 200 OK\\nContent-Length: " + body.formatted("").length() + "\\n\\n" + body;
+
+        assertThat(sendRawResponse(response.formatted(invalid))).isEqualTo(Completed.Status.MODEL_FAILED);
+        assertThat(sendRawResponse(response.formatted(valid))).isEqualTo(Completed.Status.OK);
+    }
+
+    @Test
+    void programCanBindASocketInTmpdirBelowALongDataDirectory() throws IOException {
+        loadProgram("");
+
+        assertThat(runCommand("python3 -c 'import socket, sys; socket.socket(socket.AF_UNIX).bind(sys.argv[1])'"
+                        + " $TMPDIR/pymp-12345678-listener-12345678 && ls $HOME"))
+                .contains("listener");
+    }
+
     /** The worker's socket stays open, so the process is as unaware of its death as while it unpacks an archive. */
     @Test
     void supervisorWithoutAProgramDiesWithItsWorker(@TempDir Path runDirectory) throws IOException {
