@@ -112,9 +112,9 @@ final class VersionChange {
         boolean canaryChanged =
                 record.replaceValue(ImportRecord.Key.CANARY_SOURCE, second == null ? "" : second.formatSource());
         // Without a record, the label shows that an earlier release has imported this version.
-        if (!recorded && hasLabel(first)) {
+        if (!recorded && !needsFirstImport(first, current.getActiveDigest())) {
             activeChanged = false;
-            canaryChanged = second != null && !hasLabel(second);
+            canaryChanged = second != null && needsFirstImport(second, current.getCanaryDigest());
             record.replaceValue(ImportRecord.Key.HELD_DIGEST, second == null ? "" : second.digest());
         }
         List<String> approved = ModelSchema.listDigests(current);
@@ -123,8 +123,9 @@ final class VersionChange {
         if (activeChanged) {
             activateFirstVersion();
         } else if (!first.digest().equals(current.getActiveDigest())) {
-            notes.add("version " + first.label() + " is unchanged since its import, so the version that was activated"
-                    + " afterwards stays; 'modelpool deploy' activates it again");
+            notes.add("version " + first.label()
+                    + (recorded ? " is unchanged since its import" : " was imported before the upgrade")
+                    + ", so the version that was activated afterwards stays; 'modelpool deploy' activates it again");
         }
         if (activeChanged || canaryChanged) {
             holdCanary(true);
@@ -132,9 +133,13 @@ final class VersionChange {
         return finishEdit();
     }
 
-    private boolean hasLabel(PushedVersion version) {
-        return version.digest()
-                .equals(current.getVersionLabelsMap().get(Objects.requireNonNullElse(version.label(), "")));
+    /**
+     * Returns whether {@code version} is new, or replaces {@code servingDigest}. This release packs some files differently, so
+     * another digest is no reason to bring back a version that an operator has replaced.
+     */
+    private boolean needsFirstImport(PushedVersion version, String servingDigest) {
+        String labeled = current.getVersionLabelsMap().get(Objects.requireNonNullElse(version.label(), ""));
+        return labeled == null || (labeled.equals(servingDigest) && !labeled.equals(version.digest()));
     }
 
     private void activateFirstVersion() {

@@ -104,6 +104,17 @@ class VersionChangeTest {
         assertThat(importVersions(0, 2).getActiveDigest()).isEqualTo("d1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"old1, old1", "old2, d2"})
+    void repackedVersionReplacesOnlyItselfAfterTheUpgrade(String activeDigest, String expectedDigest) {
+        deployDigest("old1");
+        deployDigest("old2");
+        editModel(MODEL, model -> model.setActiveDigest(activeDigest));
+
+        assertThat(importVersions(0, 2).getActiveDigest()).isEqualTo(expectedDigest);
+        assertThat(importVersions(0, 2).getActiveDigest()).isEqualTo(expectedDigest);
+    }
+
     @Test
     void importKeepsAHigherVersionThatWasDeployedBeforeTheUpgrade() {
         importVersions(0, 1);
