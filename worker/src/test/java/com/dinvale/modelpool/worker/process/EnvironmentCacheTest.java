@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.artifact.ArtifactLease;
 import com.dinvale.modelpool.artifact.VerifiedImage;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.worker.process.EnvironmentCache.Environment;
 import java.io.IOException;
@@ -98,6 +99,19 @@ class EnvironmentCacheTest {
                 .contains("'venv/module.py' has changed");
         assertThat(acquireEnvironment(archive).getPrefix().join().resolve("module.py"))
                 .hasContent("1");
+    }
+
+    @Test
+    @ExpectedFailure(journal = "environment-change-unnoticed.md", message = "has changed")
+    void writeThroughAHardLinkIsNoticed() throws Exception {
+        Environment environment = acquireEnvironment(packEnvironment("ln -s /bin/sh bin/python && echo 1 >module.py"));
+        Path link = Files.createLink(
+                directory.resolve("link"), environment.getPrefix().join().resolve("module.py"));
+
+        Files.writeString(Files.setPosixFilePermissions(link, PosixFilePermissions.fromString("rw-------")), "2");
+
+        assertThat(loop.callAndWait(() -> String.valueOf(environment.findChange())))
+                .contains("has changed");
     }
 
     @Test
