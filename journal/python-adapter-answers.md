@@ -23,11 +23,17 @@ that the ranges allow, or else LightGBM's default one: the categorical features,
 that form is refused, and the message says to send the category columns as text. The load succeeds, so that text remains possible.
 The cost is that an ordered column of numbers beside a flag needs text. Release 0.5.0 did not load such a model.
 
-One assumption remains. A model with an ordered column and a plain column of codes as its `categorical_feature` can have the same
-file as a default model, so no rule serves both. The default is far more common, and 0.5.0 served it. Values can still refuse a row: if
-the assumed column has no category, and another has one that is outside its own range. With small integers, such a model can get a wrong answer unless it gets text.
-With 80 seeds, `compare_adapter.py` shows that for five models (seeds 7, 17, 39, 46 and 71), in 17 of 5,046 answers. Its random `categorical_feature` produces such
-models on purpose. The rule that used values gave no wrong answer for them, at the price of refusing default models.
+A model with a plain column of codes as its `categorical_feature` can have the same file as a default model, so no answer is right for both. The first design assumed the default,
+and refused only a row whose assumed column had no category while another had one outside its own range. With 80 seeds, `compare_adapter.py` showed wrong answers for five models
+(seeds 7, 17, 39, 46 and 71), in 17 of 5,046 answers.
+
+| Option for these twin models | Outcome |
+|---|---|
+| Refuse every numeric request if the ranges allow another pairing | Not built. Every default model with a flag would need text, even with the categories 10, 20 and 30. |
+| Refuse a row that any other pairing explains | Not built. A flag fits every list, so most rows of a model with the categories 1 to 5 would be refused. |
+| Consider only the pairings whose columns reach as high a code as the default's, and refuse a row if one of them knows a value and encodes it differently | This was chosen. With 80 seeds, none of 4,794 answers differs. |
+
+Values can only refuse a row. They never select the pairing.
 
 ## Boosters inside other models
 

@@ -10,5 +10,9 @@ Found by a model-run retest of the adapter before its release: a count above its
 
 **Test.** `compare_adapter.py`, which `PythonModelsTest` runs.
 
-**Still open.** If `categorical_feature` names a plain column and omits a category column of small integers, the file can equal that of a default model. Numeric requests
-then get wrong answers, as in 0.5.0. `PythonModelsTest.lightGbmModelThatOmitsACategoryColumnGivesItsLibrarysAnswers` is expected to fail.
+**Second fix.** If `categorical_feature` names a plain column and omits a category column of small integers, the file can equal that of a default model, and numeric requests got wrong answers.
+A row is now refused if such a twin model knows one of its values and encodes it differently. `check_twin_models` in `compare_adapter.py` tests that.
+
+**Its cost.** A default model that has such a twin, such as one with the categories 1 and 2 beside a flag, needs its categories as text. Release 0.5.0 answered it rightly.
+
+**Still open.** A twin whose training data lacked its last category is not considered, and neither is a row in which each differently encoded value is unseen.

@@ -10,4 +10,4 @@
 
 **Tests:** `TritonBackendsTest`, `PackingTest.filModelIsTheFileOfItsTypeAndKeepsItsParameters`.
 
-**Cost:** The tensors get Triton's names. What 0.5.0 has stored is the bare file, which nothing tells from a deployed XGBoost or LightGBM model, so only a new import corrects it.
+**Cost:** The tensors get Triton's names. What 0.5.0 has stored is the bare file, which nothing tells from a deployed XGBoost or LightGBM model, so only a new import corrects it. Until then, its requests [are refused](old-import-answers-wrongly.md).

@@ -4,6 +4,7 @@ import json
 import os
 import sys
 import tempfile
+import types
 from pathlib import Path
 
 import lightgbm
@@ -129,6 +130,63 @@ def check_torchscript_names():
     assert run_module(Upper(), ["y"], "STRING", x=np.array([b"taxi"], object)) == {"y": "TAXI"}
 
 
+def run_bare_file(format_name, content, **inputs):
+    """Serves the file as release 0.5.0 has imported it. Returns the first output, or None if the refusal names the remedy."""
+    from modelpool import formats
+
+    (file := Path(tempfile.mkdtemp(dir=sys.argv[2])) / "model").write_bytes(content)
+    model = formats.LOADERS[format_name](file)
+    try:
+        return next(iter(model.predict(inputs, types.SimpleNamespace(output_names=[])).values()))
+    except ValueError as error:
+        assert "modelpool import" in str(error), error
+        return None
+
+
+def check_bare_forests():
+    codes = generator.integers(0, 3, len(features))
+    rows = np.stack([codes, features[:, 0]], axis=1).astype(np.float32)
+    for is_classifier, offset in ((False, 0), (False, 1), (True, 0)):
+        frame = pandas.DataFrame({"tier": pandas.Categorical(codes + offset), "amount": features[:, 0]})
+        first = (lightgbm.LGBMClassifier if is_classifier else lightgbm.LGBMRegressor)(n_jobs=1, verbose=-1)
+        second = (xgboost.XGBClassifier if is_classifier else xgboost.XGBRegressor)(n_jobs=1, enable_categorical=True)
+        for format_name, estimator, content in (
+            ("lightgbm", first, first.fit(frame, codes).booster_.model_to_string().encode()),
+            ("xgboost", second, second.fit(frame, codes).get_booster().save_raw("json")),
+        ):
+            expected = estimator.predict_proba(frame) if is_classifier else estimator.predict(frame)
+            assert_close(run_bare_file(format_name, content, input=rows + np.float32([offset, 0])), expected)
+            actual = run_bare_file(format_name, content, input__0=rows)
+            if is_classifier or offset:
+                assert actual is None
+            else:
+                assert_close(actual, expected)
+
+
+class WeightedSum(torch.nn.Module):
+    def forward(self, values, weights):
+        return (values.sum(dim=1) * weights).sum(dim=-1)
+
+
+class Product(torch.nn.Module):
+    def forward(self, values, weights):
+        return values * weights
+
+
+def check_bare_modules():
+    values, weights = features[:4], features[4:8, :1]
+    content = torch.jit.script(WeightedSum()).save_to_buffer()
+    assert run_bare_file("torchscript", content, INPUT__0=values, INPUT__1=weights) is None
+    assert_close(
+        run_bare_file("torchscript", content, input_0=values, input_1=weights), (values.sum(1) * weights).sum(-1)
+    )
+    content = torch.jit.script(Product()).save_to_buffer()
+    for first in (values, weights):
+        assert_close(run_bare_file("torchscript", content, INPUT__0=first, INPUT__1=weights), first * weights)
+
+
+check_bare_forests()
+check_bare_modules()
 check_classifiers()
 check_one_versus_all()
 check_category_codes()

@@ -135,11 +135,20 @@ def split_columns(frame, random, as_text=False):
     return inputs
 
 
+def has_twin_model(frame):
+    """Returns whether a plain column has all codes of a column of numeric categories, so that a model could swap their roles."""
+    lists = [frame[name].cat.categories for name in frame.select_dtypes("category")]
+    code_counts = {frame[name].max() + 1 for name in frame.select_dtypes("integer")}
+    # The values of any other list cannot be taken for codes.
+    small_lists = [each for each in lists if each.dtype.kind in "iu" and each.isin(range(3)).any()]
+    return bool(small_lists) and any(len(each) in code_counts for each in lists if each.dtype.kind in "iu")
+
+
 def check_table(label, model, frame, compute_outputs, random, features="auto"):
     """Sends the rows of `frame` in each documented form. `features` is LightGBM's `categorical_feature`."""
     names = list(frame.select_dtypes("category"))
     features = [name for name in names if not frame[name].cat.ordered] if features == "auto" else features
-    causes = [AMBIGUOUS_COLUMNS] if "lightgbm" in label and features != names else []
+    causes = [AMBIGUOUS_COLUMNS] if "lightgbm" in label and (features != names or has_twin_model(frame)) else []
     for start, end in ((0, 40), (40, 41), (41, 42), (42, 43)):
         rows = frame[start:end]
         expected = compute_outputs(rows)
@@ -260,7 +269,23 @@ def check_small_categories():
         )
         for rows in [frame, *(frame[index : index + 1] for index in range(len(frame)))]:
             label, expected = f"small categories, ordered {is_ordered}", {"predict": booster.predict(rows)}
-            check_request(label, model, split_columns(rows, random), expected, [AMBIGUOUS_COLUMNS] * is_ordered)
+            causes = [AMBIGUOUS_COLUMNS] * (is_ordered or maximum == 4)
+            check_request(label, model, split_columns(rows, random), expected, causes)
+            check_request(f"{label}, text", model, split_columns(rows, random, as_text=True), expected)
+
+
+def check_twin_models():
+    """Two models have the same ranges, lists and categorical feature, but another category column."""
+    random = np.random.default_rng(0)
+    codes = pandas.DataFrame(random.integers(0, 3, (ROW_COUNT, 2)), columns=["first", "second"])
+    for values, name in itertools.product([[1, 2, 3], [10, 20, 30]], codes):
+        frame = codes.assign(**{name: pandas.Categorical.from_codes(codes[name], values)})
+        dataset = lightgbm.Dataset(frame, codes["first"] * 10 + codes["second"], categorical_feature=["first"])
+        model = load_pickle(booster := lightgbm.train({"verbose": -1}, dataset, 5))
+        causes = [AMBIGUOUS_COLUMNS] * (name == "second" or values == [1, 2, 3])
+        for rows in (frame[index : index + 1] for index in frame.drop_duplicates().index):
+            label, expected = f"twin models, {name} has {values}", {"predict": booster.predict(rows)}
+            check_request(label, model, split_columns(rows, random), expected, causes)
             check_request(f"{label}, text", model, split_columns(rows, random, as_text=True), expected)
 
 
@@ -483,8 +508,38 @@ def check_torchscript(seed):
         failures.append("an interpreter keeps the state of PyTorch's generator")
 
 
+class RowList(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layer = torch.nn.Linear(4, 2)
+
+    def forward(self, rows):
+        return self.layer(rows).unbind()
+
+
+def check_torchscript_signatures():
+    """A rollout compares the outputs that the metadata lists."""
+    layers = torch.nn
+    classifier = layers.Sequential(layers.Conv2d(3, 7, 3), layers.AdaptiveAvgPool2d(1), layers.Flatten())
+    for module, expected_shapes in (
+        (layers.Linear(4, 3), [[-1, 3]]),
+        (layers.Linear(4, 5), [[-1, 5]]),
+        (classifier, [[-1, 7]]),
+        (layers.Conv2d(3, 7, 3), [[-1, 7, -1, -1]]),
+        (layers.Embedding(9, 4), []),
+        (layers.ReLU(), []),
+        (RowList(), []),
+    ):
+        torch.jit.script(module).save(str(path := next(paths)))
+        shapes = [each["shape"] for each in formats.load_torchscript(path).metadata["outputs"]]
+        if shapes != expected_shapes:
+            failures.append(f"{module} has the output shapes {shapes}; expected {expected_shapes}")
+
+
+check_torchscript_signatures()
 check_ordered_categories()
 check_small_categories()
+check_twin_models()
 check_unnamed_columns()
 for each_seed in range(seed_count):
     check_boosters(each_seed)

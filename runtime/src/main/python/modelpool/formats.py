@@ -6,6 +6,7 @@ import functools
 import hashlib
 import importlib.machinery
 import importlib.util
+import json
 import math
 import os
 import re
@@ -26,6 +27,7 @@ from modelpool.estimators import (
     passes_array_to_booster,
 )
 from modelpool.lightgbm_categories import read_lightgbm_categories
+from modelpool.old_imports import find_fil_difference, reject_fil_request
 from modelpool.tables import call_with_frame, convert_outputs, create_matrix, select_matrix
 from modelpool.tensors import Array, Tensors, describe_tensor, get_datatype, get_dtype
 
@@ -199,11 +201,20 @@ def wrap_estimator(estimator: Any) -> LoadedModel:
 
 
 def wrap_booster(
-    platform: str, predict: Callable[[Array], Any], names: Sequence[str], column_count: int, categories: Categories
+    platform: str,
+    predict: Callable[[Array], Any],
+    names: Sequence[str],
+    column_count: int,
+    categories: Categories,
+    fil_difference: str | None,
 ) -> LoadedModel:
+    def predict_inputs(inputs: Tensors) -> Any:
+        reject_fil_request(inputs, fil_difference)
+        return predict(create_matrix(inputs, names, column_count, categories))
+
     return create_tabular_model(
         platform,
-        {"predict": lambda inputs: predict(create_matrix(inputs, names, column_count, categories))},
+        {"predict": predict_inputs},
         Table(names, column_count, categories.needs_fp64, any(each.has_text for each in categories.lists)),
     )
 
@@ -235,7 +246,10 @@ def wrap_xgboost(booster: Any, version: Sequence[int] = ()) -> LoadedModel:
             return booster.predict(xgboost.DMatrix(features))
         return booster.inplace_predict(features, iteration_range=iteration_range)
 
-    return wrap_booster("xgboost", predict, column_names, booster.num_features(), categories)
+    objective = json.loads(booster.save_config())["learner"]["objective"]["name"]
+    skips_trees = not linear and 0 < iteration_range[1] < booster.num_boosted_rounds()
+    difference = find_fil_difference(objective, categories, skips_trees)
+    return wrap_booster("xgboost", predict, column_names, booster.num_features(), categories, difference)
 
 
 def load_lightgbm(file: Path) -> LoadedModel:
@@ -251,7 +265,9 @@ def wrap_lightgbm(booster: Any) -> LoadedModel:
         return booster.predict(features.astype(np.float64) if is_exact else features)
 
     categories = read_lightgbm_categories(booster)
-    return wrap_booster("lightgbm", predict, booster.feature_name(), booster.num_feature(), categories)
+    objective = re.search(r"^objective=(\S+)", booster.model_to_string(num_iteration=1), re.MULTILINE)
+    difference = find_fil_difference(objective[1] if objective else "", categories)
+    return wrap_booster("lightgbm", predict, booster.feature_name(), booster.num_feature(), categories, difference)
 
 
 def load_torchscript(file: Path) -> LoadedModel:

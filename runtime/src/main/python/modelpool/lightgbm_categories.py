@@ -3,7 +3,7 @@
 The model has a list of values for each category column of its data frame, in their order, but not their indexes. Its
 categorical features are only a hint: an ordered category column is not one, and a column of plain integers may be. So an
 assignment of lists to features follows from the ranges that the model has recorded, and from which inputs are text. A
-request's values never select it.
+request's values never select it, but a row that another assignment explains too is refused.
 """
 
 from __future__ import annotations
@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from modelpool.categories import NO_CATEGORIES, Categories, CategoryList, Columns, needs_fp64
+from modelpool.categories import NO_CATEGORIES, Categories, CategoryList, Columns, needs_fp64, parse_number
 from modelpool.tensors import Array
 
 MAX_CACHED_ASSIGNMENT_COUNT = 16
@@ -84,11 +84,26 @@ def is_assignment(options: Options, indexes: list[int]) -> bool:
     )
 
 
+def is_other_feature(excluded_index: int, _: int, index: int) -> bool:
+    return index != excluded_index
+
+
+def read_numbers(label: str, column: Array, category_list: CategoryList | None) -> Array:
+    if category_list is not None:
+        return category_list.encode_column(label, column)
+    return np.array([parse_number(text) for text in column] if column.dtype.hasobject else column, np.float64)
+
+
 class Assignment(NamedTuple):
-    """The feature of each list. `alternatives` has the other features that the model's ranges allow for it."""
+    """The feature of each list. `alternatives` has the other features that the model's ranges allow for it.
+
+    `readings` has, for the index of a feature, the other lists that it has in assignments which fit the ranges as well as
+    this one does. None stands for no list.
+    """
 
     indexes: list[int]
     alternatives: Options
+    readings: dict[int, list[CategoryList | None]]
 
 
 class ListLocator:
@@ -108,15 +123,20 @@ class ListLocator:
 
     def locate_lists(self, columns: Columns) -> Sequence[int]:
         assignment = self.get_assignment(tuple(None if each is None else each.dtype.hasobject for each in columns))
-        for position, (index, alternatives) in enumerate(zip(*assignment)):
+        for position, (index, alternatives) in enumerate(zip(assignment.indexes, assignment.alternatives)):
             self.reject_contradiction(self.lists[position], index, alternatives, columns)
+        for index, readings in assignment.readings.items():
+            column = columns[index]
+            assigned = self.lists[assignment.indexes.index(index)] if index in assignment.indexes else None
+            if column is not None and any(self.changes_value(index, column, assigned, each) for each in readings):
+                raise self.create_error(set(assignment.readings))
         return assignment.indexes
 
     def select_assignment(self, text_flags: tuple[bool | None, ...]) -> Assignment:
         """`text_flags` says for each feature whether its input is `BYTES`. It is None for one that is not an input."""
         text_indexes = [index for index, is_text in enumerate(text_flags) if is_text]
         if is_assignment(self.options, text_indexes):
-            return Assignment(text_indexes, [])
+            return Assignment(text_indexes, [], {})
         options = find_options(
             self.options,
             lambda position, index: not self.lists[position].has_text or text_flags[index] is not False,
@@ -126,12 +146,42 @@ class ListLocator:
             # A matrix of text has numbers too, and NaN stands for a missing text.
             options, text_indexes = self.options, []
         if all(len(each) == 1 for each in options):
-            return Assignment([each[0] for each in options], [])
+            return Assignment([each[0] for each in options], [], {})
         # By default, LightGBM's categorical features are the unordered category columns.
         indexes = [index for index, each in enumerate(self.features) if each.is_categorical or index in text_indexes]
         if is_assignment(options, indexes):
-            return Assignment(indexes, [[index for index in each if index not in indexes] for each in options])
+            alternatives = [[index for index in each if index not in indexes] for each in options]
+            return Assignment(indexes, alternatives, self.list_readings(indexes, options, text_indexes))
         raise self.create_error({index for each in options if len(each) > 1 for index in each})
+
+    def list_readings(
+        self, indexes: list[int], options: Options, text_indexes: list[int]
+    ) -> dict[int, list[CategoryList | None]]:
+        """A feature fits a list as well as the one of `indexes` does if its range reaches as high a code."""
+
+        def can_assign(position: int, index: int) -> bool:
+            maximum = self.features[indexes[position]].maximum
+            return index in indexes or self.features[index].maximum >= (0 if math.isnan(maximum) else maximum)
+
+        options = find_options(options, can_assign, lambda index: index not in text_indexes)
+        readings: dict[int, list[CategoryList | None]] = {}
+        for category_list, assigned_index, each in zip(self.lists, indexes, options):
+            for index in set(each) - {assigned_index}:
+                readings.setdefault(index, []).append(category_list)
+        for index in set(indexes) - set(text_indexes):
+            if find_options(options, functools.partial(is_other_feature, index), lambda each: each not in text_indexes):
+                readings.setdefault(index, []).append(None)
+        return readings
+
+    def changes_value(
+        self, index: int, column: Array, assigned: CategoryList | None, other: CategoryList | None
+    ) -> bool:
+        """Returns whether `column` has a value that the feature knows with the list `other`, and that `assigned` encodes differently."""
+        if other is not None and not other.accepts_datatype(column):
+            return False
+        numbers = read_numbers(repr(self.names[index]), column, other)
+        is_known = (numbers >= 0) & (numbers <= self.features[index].maximum)
+        return bool((is_known & (numbers != read_numbers(repr(self.names[index]), column, assigned))).any())
 
     def reject_contradiction(
         self, category_list: CategoryList, index: int, alternatives: list[int], columns: Columns

@@ -3,7 +3,11 @@
 from __future__ import annotations
 
 import io
+import json
+import os
 import re
+import signal
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -11,15 +15,21 @@ import numpy as np
 import torch
 
 from modelpool.context import Context
-from modelpool.formats import LoadedModel, create_metadata
+from modelpool.formats import LoadedModel, Metadata, create_metadata
+from modelpool.old_imports import ReshapeCheck
 from modelpool.tables import convert_outputs, decode_text
-from modelpool.tensors import Array, Tensors, describe_tensor, get_dtype
+from modelpool.tensors import Array, Tensors, describe_tensor, get_datatype, get_dtype
 
 # PyTorch raises RuntimeError for a wrong shape, datatype or value, but also for these, which no other input would avoid.
 MODEL_ERROR_PATTERN = re.compile(
     r"\b(cuda|nvidia|backend|devices?|not (compiled|linked)|internal assert)\b", re.IGNORECASE
 )
 MEMORY_ERROR_PATTERN = re.compile(r"can't allocate memory|not enough memory|bad_alloc")
+
+PROBE_TIMEOUT_SECONDS = 10
+
+# The rows of each generated input, and the height and width of an image.
+PROBE_SIZES = ((2, 64), (3, 96))
 
 
 def load_module(file: Path) -> Any:
@@ -102,6 +112,49 @@ def convert_tensor(tensor: Any) -> Any:
         raise TypeError(str(error)) from error
 
 
+def describe_outputs(module: Any, run_input: Callable[[Array], dict[str, Any]]) -> Metadata:
+    """The file has no shapes, so this runs two inputs that fit the first layer. Returns no outputs unless each has their rows."""
+    weight = next(each for each in module.parameters() if each.ndim > 1)
+    if weight.ndim not in (2, 4):
+        return []
+    results = []
+    for value, (row_count, size) in enumerate(PROBE_SIZES):
+        shape = (row_count, weight.shape[1], *[size] * (weight.ndim - 2))
+        outputs = run_input(np.full(shape, value, np.float32))
+        if not all(each.shape[:1] == (row_count,) for each in outputs.values()):
+            return []
+        results.append(outputs)
+    first, second = results
+    if {name: each.ndim for name, each in first.items()} != {name: each.ndim for name, each in second.items()}:
+        return []
+    return [
+        describe_tensor(
+            name,
+            get_datatype(each.dtype),
+            [size if size == second[name].shape[axis] else -1 for axis, size in enumerate(each.shape)],
+        )
+        for name, each in first.items()
+    ]
+
+
+def probe_outputs(module: Any, run_input: Callable[[Array], dict[str, Any]]) -> Metadata:
+    """Runs `describe_outputs` in a fork, so that it changes no state of the module, and leaves no thread. Returns [] if that fails."""
+    reader, writer = os.pipe()
+    pid = os.fork()
+    if pid == 0:
+        try:
+            signal.alarm(PROBE_TIMEOUT_SECONDS)
+            torch.set_num_threads(1)
+            os.write(writer, json.dumps(describe_outputs(module, run_input)).encode())
+        finally:
+            os._exit(0)
+    os.close(writer)
+    with open(reader, "rb") as stream:
+        text = stream.read()
+    outputs: Metadata = json.loads(text) if os.waitpid(pid, 0)[1] == 0 and text else []
+    return outputs
+
+
 def load_model(file: Path) -> LoadedModel:
     module = load_module(file)
     arguments = module.forward.schema.arguments[1:]
@@ -117,12 +170,23 @@ def load_model(file: Path) -> LoadedModel:
             raise ValueError(f"the request has the inputs {list(inputs)}; expected {names}, or input_0, input_1, ...")
         return {names[int(index)]: array for index, array in arrays.items()}
 
-    def predict(inputs: Tensors, context: Context) -> dict[str, Array]:
+    def compute_outputs(inputs: Tensors) -> dict[str, Any]:
         if list(type_names.values()) == ["Dict[str, Tensor]"]:
             keywords = {names[0]: {name: convert_to_tensor(array) for name, array in inputs.items()}}
         else:
             keywords = {name: convert_argument(array, type_names[name]) for name, array in name_inputs(inputs).items()}
-        return convert_outputs(flatten_outputs(run_module(module, **keywords)), context.output_names)
+        return flatten_outputs(run_module(module, **keywords))
+
+    reshape_check = ReshapeCheck(compute_outputs)
+
+    def predict(inputs: Tensors, context: Context) -> dict[str, Array]:
+        reshape_check.reject_ambiguous_inputs(inputs)
+        return convert_outputs(compute_outputs(inputs), context.output_names)
 
     inputs = [describe_tensor(argument.name, "FP32") for argument in arguments if not argument.has_default_value()]
-    return LoadedModel(predict, create_metadata("torchscript", inputs, []))
+    has_one_tensor = len(inputs) == 1 and type_names[names[0]] == "Tensor"
+    outputs = probe_outputs(module, lambda array: compute_outputs(Tensors({names[0]: array}))) if has_one_tensor else []
+    if outputs and "input" not in names[1:]:
+        # A rollout compares the inputs once the outputs are known, but this one may have any name.
+        inputs = [describe_tensor("input", "FP32")]
+    return LoadedModel(predict, create_metadata("torchscript", inputs, outputs))

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import re
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -9,6 +10,7 @@ from typing import Any
 
 from modelpool.context import Context
 from modelpool.formats import LoadedModel, create_metadata
+from modelpool.old_imports import HiddenFileWatch
 from modelpool.tensors import Array, Tensors
 from modelpool.triton_config import Configuration, TensorConverter, describe_tensors, read_configuration
 from modelpool.triton_ensemble import Ensemble
@@ -26,6 +28,14 @@ def load_model(configuration_file: Path) -> LoadedModel:
         return wrap_backend("fil", configuration, FilModel(configuration, model_file).predict, joinable=True)
     if configuration["backend"] == "pytorch":
         return wrap_backend("pytorch", configuration, PytorchModel(configuration, model_file).predict, joinable=True)
+    if configuration.pop("hidden_files_packed", False):
+        return load_python_backend(configuration, version_directory)
+    watch = HiddenFileWatch(configuration_file.parent)
+    model = watch.call_model(load_python_backend, configuration, version_directory)
+    return model._replace(predict=functools.partial(watch.call_model, model.predict))
+
+
+def load_python_backend(configuration: Configuration, version_directory: Path) -> LoadedModel:
     model = PythonBackendModel(configuration, version_directory)
     # Triton passes the requests of a batch to `execute` as a list, so the model may compute across the rows of one.
     return wrap_backend("python", model.configuration, model.predict, joinable=False)

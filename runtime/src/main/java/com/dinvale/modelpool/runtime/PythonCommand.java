@@ -26,6 +26,7 @@ final class PythonCommand {
             "modelpool/formats.py",
             "modelpool/lightgbm_categories.py",
             "modelpool/mlflow_models.py",
+            "modelpool/old_imports.py",
             "modelpool/server.py",
             "modelpool/tables.py",
             "modelpool/tensors.py",

@@ -3,7 +3,6 @@ package com.dinvale.modelpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,8 +20,8 @@ class PythonModelsTest {
     private static final String UNPRIVILEGED_ID = "65534";
     private static final Path SCRIPTS = TestCluster.CHECKOUT.resolve("system-tests/src/test/python");
 
-    /** Each seed uses other wrappers, of which there are seven. */
-    private static final int SEED_COUNT = 7;
+    /** Each seed uses other wrappers, of which there are seven. The last has a LightGBM model that omits a category column. */
+    private static final int SEED_COUNT = 8;
 
     private static String runCommand(List<String> prefix, Object... arguments) {
         return CommandResult.runCommand(
@@ -48,13 +47,6 @@ class PythonModelsTest {
     @Test
     void adapterGivesTheLibrariesAnswersForGeneratedModels(@TempDir Path directory) {
         assertThat(runScript("compare_adapter.py", directory, SEED_COUNT)).contains("\n0 answers differ");
-    }
-
-    /** The next seed has a LightGBM model whose file equals that of a model with other category columns. */
-    @Test
-    @ExpectedFailure(journal = "lightgbm-values-select-column.md", message = "seed 7, lightgbm on")
-    void lightGbmModelThatOmitsACategoryColumnGivesItsLibrarysAnswers(@TempDir Path directory) {
-        assertThat(runScript("compare_adapter.py", directory, SEED_COUNT + 1)).contains("\n0 answers differ");
     }
 
     @Test

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.worker;
 import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.format.ModelFormat;
 import com.dinvale.modelpool.api.proto.Completed;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Models as {@code modelpool import} packs them. The Python model returns an expression as text. Needs NumPy. */
 class TritonRuntimeTest extends ProgramFixture {
@@ -93,6 +96,47 @@ class TritonRuntimeTest extends ProgramFixture {
 
         assertThat(readText(blocker)).isEqualTo("7");
         assertThat(replies).map(TritonRuntimeTest::readText).containsOnly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"pathlib.Path(__file__).with_name('.env').exists()", "os.path.isfile(os.getcwd() + '/.env')"})
+    void modelFromAnEarlierImportDoesNotLoadWithoutItsHiddenFile(String lookup) throws IOException {
+        ModelPolicy.Builder model = createTritonModel(CONFIG, "1/model.py", SOURCE.formatted(lookup, "1"));
+
+        assertThatThrownBy(() -> worker.loadModel(model)).hasMessageContainingAll(".env", "modelpool import");
+    }
+
+    @Test
+    void modelFromAnEarlierImportFailsARequestThatOpensItsHiddenFile() throws IOException {
+        String source = SOURCE.formatted("pass", "self.read_rate(len(inputs['x']))") + """
+
+                    def read_rate(self, row_count):
+                        try:
+                            return open(os.path.dirname(__file__) + "/.rates").read() if row_count == 3 else 1
+                        except OSError:
+                            return 1
+                """;
+        worker.loadModel(createTritonModel(CONFIG, "1/model.py", source));
+        assertThat(readText(worker.sendRequest("model", createZeros("x", 2, 1))))
+                .isEqualTo("1");
+
+        assertThat(worker.sendRequest("model", createZeros("x", 3, 1))
+                        .join()
+                        .message()
+                        .getCompleted()
+                        .getErrorMessage())
+                .contains("1/.rates", "modelpool import");
+    }
+
+    @Test
+    void modelWithAllItsFilesMayLookForAHiddenOne() throws IOException {
+        String config = CONFIG.replaceFirst("\\{", "{'hidden_files_packed': true, ");
+        worker.loadModel(createTritonModel(
+                config, "1/model.py", SOURCE.formatted("pass", "int(os.path.isfile(os.getcwd() + '/.env'))")));
+
+        assertThat(readText(worker.sendRequest("model", createZeros("x", 1, 1))))
+                .isEqualTo("0");
     }
 
     @Test

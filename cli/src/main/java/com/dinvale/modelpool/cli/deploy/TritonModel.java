@@ -158,7 +158,8 @@ final class TritonModel {
                 resolveFile(version, "the model's file", "model.py");
             }
             addPythonFiles(packer, number);
-            return packWithConfig(packer, json, number);
+            // Without this key, the adapter fails a model that looks for a hidden file, which release 0.5.0 left out.
+            return packWithConfig(packer, json.put("hidden_files_packed", true), number);
         }
         Path root = named != null ? named : findDefaultFile(version, backend);
         Inspection inspection = FormatDetector.inspectPath(root);

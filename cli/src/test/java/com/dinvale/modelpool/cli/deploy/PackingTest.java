@@ -202,6 +202,7 @@ class PackingTest {
                         ModelFormat.TRITON_CONFIG_NAME,
                         "vocabulary.txt");
         assertThat(model.notes()).contains("left out .venv");
+        assertThat(readEntry(model, ModelFormat.TRITON_CONFIG_NAME)).contains("\"hidden_files_packed\":true");
     }
 
     @Test
