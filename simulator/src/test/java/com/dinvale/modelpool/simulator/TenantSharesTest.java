@@ -152,6 +152,22 @@ class TenantSharesTest {
         assertThat(others.getLossRatio(5, 15)).isLessThan(priority == Priority.CRITICAL ? 0.06 : 0.001);
     }
 
+    /** The CPUs serve 1,165 requests/s, so the fair share is that of the few largest Zipf tenants. */
+    @Test
+    void smallestTenantsAreRefusedLastWhereTheWorkersLackCpuTime() {
+        TenantRun run = new TenantRun(new Pool(Priority.BULK, 3, 12, 30, 1000, 100_000), 1);
+        run.world.workers.forEach(worker -> worker.cpus = new CpuHost(run.world.time, 3));
+        Source others = run.addSource(1400, run.createZipfCallers(30_000));
+        run.addSource(1200, useOwnKey("flood"));
+        finishAfter(run, 10);
+
+        List<TenantRun.Request> small = others.selectRequests(0, 10)
+                .filter(request -> Integer.parseInt(request.caller.tenant().substring("tenant-".length())) > 50)
+                .toList();
+        assertThat(small.stream().filter(request -> !request.succeeded).count())
+                .isLessThanOrEqualTo(small.size() / 1000);
+    }
+
     private static double measureTotalLoss(Pool pool, Supplier<Caller> largeCallers, Supplier<Caller> smallCallers) {
         TenantRun run = new TenantRun(pool, 1);
         Source large = run.addSource(14, largeCallers);

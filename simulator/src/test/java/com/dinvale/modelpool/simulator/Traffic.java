@@ -22,6 +22,9 @@ final class Traffic {
     final Priority priority;
     double rate;
 
+    /** The gateways that get the requests. */
+    List<GatewayNode> gateways;
+
     private final World world;
     private final List<Request> requests = new ArrayList<>();
     private long originNanos;
@@ -32,6 +35,7 @@ final class Traffic {
         this.model = model;
         this.priority = priority;
         this.rate = rate;
+        gateways = world.gateways;
     }
 
     void setRate(double next) {
@@ -45,7 +49,7 @@ final class Traffic {
         }
         if (rate > 0) {
             timer = world.time.schedule((long) (world.random.nextExponential() * SECOND / rate), () -> {
-                GatewayNode gateway = world.selectRandom(world.gateways);
+                GatewayNode gateway = world.selectRandom(gateways);
                 requests.add(
                         new Request(Objects.requireNonNull(gateway.getProcess()).getNanos()));
                 gateway.getRouter().startCall(requests.getLast());

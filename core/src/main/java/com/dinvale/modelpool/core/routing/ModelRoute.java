@@ -101,7 +101,7 @@ final class ModelRoute<P> {
         model = new ModelContext(shared.context, policy, this::countWaitingCalls);
         replicas = new ReplicaSelector(model);
         statistics = new ModelStatistics(model, replicas::hasAnsweringReplica, shared.demand::markActive);
-        claim = new CpuClaim(model, this::dispatchWaitingCalls);
+        claim = new CpuClaim(model, tenants, this::dispatchWaitingCalls);
         poolLoads = shared.loads;
         occupancy = new Occupancy(shared.occupancy);
         refusals = new Refusals(model, host::isImpaired, host::isDegraded);

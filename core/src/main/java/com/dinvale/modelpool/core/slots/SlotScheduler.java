@@ -576,6 +576,7 @@ public final class SlotScheduler<P> {
         // A batch that removeReplica has failed has ended already.
         if (!batch.hasEnded()) {
             endBatch(batch);
+            replica.usage.recordExecution(time);
             long runNanos = batch.getRunNanos(scheduler.getNanos());
             // A stopped batch would have taken longer still, so it can only raise the estimate.
             if (batch.isCancelled() ? runNanos > replica.getServiceNanos() : hasResult(outcomes)) {

@@ -12,6 +12,8 @@ final class SlotUsage {
         BEYOND_RESERVE
     }
 
+    private static final int SPEED_SAMPLE_WINDOW = 8;
+
     private final SlotLimits limits;
 
     /** The guaranteed share, in slots. */
@@ -29,6 +31,9 @@ final class SlotUsage {
     /** Slot time. Only its differences among the replicas of one priority count. */
     private long recentNanos;
 
+    /** The part of its recent slot time in which it did not wait for a CPU. Only that part is charged to the share. */
+    private double speed = 1;
+
     SlotUsage(SlotLimits limits) {
         this.limits = limits;
     }
@@ -42,9 +47,16 @@ final class SlotUsage {
         creditNanos = Math.min(creditNanos, share * limits.creditWindowNanos());
     }
 
+    void recordExecution(ExecutionTime time) {
+        long costNanos = time.cpuNanos() + time.blockedNanos();
+        if (costNanos > 0) {
+            speed += ((double) costNanos / (double) (costNanos + time.cpuWaitNanos()) - speed) / SPEED_SAMPLE_WINDOW;
+        }
+    }
+
     /** Accounts for {@code elapsedNanos} in which the replica held {@code slotCount} shared slots. */
     void charge(long elapsedNanos, int slotCount, boolean waiting) {
-        double surplusNanos = (share - slotCount) * elapsedNanos;
+        double surplusNanos = (share - speed * slotCount) * elapsedNanos;
         // The debt is limited, or a replica would lose its guarantee for as long as it had used idle slots.
         // A replica within its reserve is charged for all of its slots until the next quantum.
         double maxDebtNanos = limits.quantumNanos() * Math.max(2 * share, creditNanos >= 0 ? slotCount : 0);
@@ -62,7 +74,7 @@ final class SlotUsage {
     /** Accounts for {@code elapsedNanos} in which all replicas of the model had {@code modelShare}, and held {@code slotCount} shared slots. */
     void chargeModel(long elapsedNanos, double modelShare, int slotCount) {
         modelCreditNanos = Math.clamp(
-                modelCreditNanos + (modelShare - slotCount) * elapsedNanos,
+                modelCreditNanos + (modelShare - speed * slotCount) * elapsedNanos,
                 -2 * modelShare * limits.quantumNanos(),
                 modelShare * limits.creditWindowNanos());
     }

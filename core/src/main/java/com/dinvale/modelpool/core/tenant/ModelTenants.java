@@ -44,6 +44,9 @@ final class ModelTenants {
     /** Of the interactive and of the bulk requests. */
     private final double[] fairShares = new double[2];
 
+    /** The requests that the other gateways have reported. */
+    private double foreignOffered;
+
     private double unit = 1;
     private long updatedNanos;
     private long windowNanos = THRESHOLDS.minWindowNanos();
@@ -114,7 +117,7 @@ final class ModelTenants {
         RequestRank result = new RequestRank(
                 new Request(load, countsByRank[rank - MIN_VALUE], amount, caller.tenant()),
                 queueRank,
-                shareUse,
+                rank == WITHIN_SHARE ? computeHeadroom(load, reached) : 0,
                 reserveFraction,
                 preceding / admitted,
                 preceding / unit * (double) meanCostNanos / (double) windowNanos,
@@ -149,6 +152,12 @@ final class ModelTenants {
             // The counts include other gateways', so a tenant may dominate this one and still be small.
             load.recordOffer(Math.max(0, target - load.offered));
         }
+    }
+
+    /** The fair share may be a hundred times too high when a shortage begins, so the scale is logarithmic. */
+    private double computeHeadroom(TenantLoad load, double reached) {
+        double weightedUnit = unit * load.weight;
+        return 1 - Math.log1p(load.offered / weightedUnit) / Math.log1p(reached / weightedUnit);
     }
 
     private boolean isAlone(TenantLoad load) {
@@ -275,6 +284,7 @@ final class ModelTenants {
         advanceTime();
         double factor = 1 / unit;
         unit = 1;
+        foreignOffered *= factor;
         for (Counts counts : countsByRank) {
             counts.scaleCounts(factor);
         }
@@ -345,6 +355,7 @@ final class ModelTenants {
         int rankCount = Math.min(report.getOfferedByRankCount(), report.getAdmittedByRankCount());
         for (int rankIndex = 0; rankIndex < Math.min(rankCount, countsByRank.length); rankIndex++) {
             countsByRank[rankIndex].offered += unit * report.getOfferedByRank(rankIndex);
+            foreignOffered += unit * report.getOfferedByRank(rankIndex);
             countsByRank[rankIndex].admitted += unit * report.getAdmittedByRank(rankIndex);
         }
         quotaRefusals.addReportedCount(report.getQuotaRefusals());
@@ -362,6 +373,18 @@ final class ModelTenants {
             startReporting();
             requestedUntilNanos = updatedNanos + THRESHOLDS.contentionNanos();
         }
+    }
+
+    /** Returns the requests per second at the other gateways, and asks those to report them for {@code contentionNanos}. */
+    double requestForeignRate() {
+        advanceTime();
+        markContended(updatedNanos);
+        return foreignOffered / unit * 1e9 / (double) windowNanos;
+    }
+
+    private void markContended(long nowNanos) {
+        startReporting();
+        contendedUntilNanos = nowNanos + THRESHOLDS.contentionNanos();
     }
 
     private void startReporting() {
@@ -410,8 +433,7 @@ final class ModelTenants {
             }
             // Thousands of models with little traffic wait for a slot now and then, and no tenant is the cause.
             if (quota || load.offered > THRESHOLDS.minReserveTokens() * unit) {
-                startReporting();
-                contendedUntilNanos = nowNanos + THRESHOLDS.contentionNanos();
+                markContended(nowNanos);
             }
         }
 

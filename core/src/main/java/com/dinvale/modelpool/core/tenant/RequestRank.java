@@ -20,7 +20,7 @@ public final class RequestRank {
     public static final int COUNT = 2 * BULK_OFFSET;
 
     /** For a model whose requests have neither a tenant nor a priority. */
-    public static final RequestRank DEFAULT = new RequestRank(null, AT_SHARE, 1, 0, 0, 0, 1, false);
+    public static final RequestRank DEFAULT = new RequestRank(null, AT_SHARE, 0, 0, 0, 0, 1, false);
 
     /** Receives the outcome. */
     interface Recorder {
@@ -36,8 +36,8 @@ public final class RequestRank {
     /** A lower value goes first in a queue. There, {@link #BEHIND} counts as {@link #AT_SHARE}. */
     public final int value;
 
-    /** The tenant's demand as a fraction of the fair share, at most 1. */
-    public final double shareUse;
+    /** Falls from 1, for a tenant without a recent request, to 0 at the fair share, with the logarithm of the tenant's demand. */
+    public final double shareHeadroom;
 
     /** The part of the quota's bucket that the request must leave to the lower ranks. */
     public final double reserveFraction;
@@ -59,7 +59,7 @@ public final class RequestRank {
     RequestRank(
             @Nullable Recorder recorder,
             int value,
-            double shareUse,
+            double shareHeadroom,
             double reserveFraction,
             double precedingFraction,
             double precedingSlots,
@@ -67,7 +67,7 @@ public final class RequestRank {
             boolean overtakes) {
         this.recorder = recorder;
         this.value = value;
-        this.shareUse = shareUse;
+        this.shareHeadroom = shareHeadroom;
         this.reserveFraction = reserveFraction;
         this.precedingFraction = precedingFraction;
         this.precedingSlots = precedingSlots;

@@ -75,9 +75,21 @@ public final class TenantShares {
 
     public void applyReports(List<TenantReport> reports) {
         for (TenantReport report : reports) {
-            ModelTenants tenants = models.get(report.getModel());
-            (tenants == null ? addModel(report.getModel()) : tenants).applyReport(report);
+            openModel(report.getModel()).applyReport(report);
         }
+    }
+
+    /**
+     * Returns the model's requests per second at the other gateways. They report those only for a while after this call, so
+     * the first result is too low.
+     */
+    public double requestForeignRate(String modelName) {
+        return openModel(modelName).requestForeignRate();
+    }
+
+    private ModelTenants openModel(String modelName) {
+        ModelTenants tenants = models.get(modelName);
+        return tenants == null ? addModel(modelName) : tenants;
     }
 
     private ModelTenants addModel(String modelName) {

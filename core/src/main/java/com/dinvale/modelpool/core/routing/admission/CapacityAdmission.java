@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * A backlog that is shrinking, that bursts explain, or that waits for loads, is not sustained: journal/placement-long-tail.md.
  */
 public final class CapacityAdmission {
+    /** The part of its slack that a critical request may spend in a queue that is expected to last. */
+    private static final double MAX_CRITICAL_QUEUE_SHARE = 0.5;
+
     private final ModelContext model;
     private final String queueDigest;
     /** Counts the waiting calls up to a rank. */
@@ -145,11 +148,11 @@ public final class CapacityAdmission {
         double waitShare = dispatchable ? THRESHOLDS.maxWaitShare() : getMaxWaitShare(nowNanos);
         boolean shed = overloaded && !dispatchable && !negligible;
         if (shed && rank.overtakes) {
-            // The overload is that of the later ranks. If this rank backs up too, its largest tenants are refused
-            // first.
+            // The overload is that of the later ranks, unless this rank backs up too.
             shed = false;
-            waitShare *= waitingCount.applyAsInt(rank.value) == 0 ? 1 : (2 - rank.shareUse) / 6;
+            waitShare *= waitingCount.applyAsInt(rank.value) == 0 ? 1 : 1.0 / 6;
         }
+        waitShare = raiseWaitShare(waitShare, rank);
         if (shed || (!idle && waitNanos > (long) ((double) slackNanos * waitShare))) {
             rank.recordContention(false);
             lastRefusalNanos = nowNanos;
@@ -191,13 +194,20 @@ public final class CapacityAdmission {
         if (nowNanos - cpuLimitedUntilNanos >= 0) {
             return THRESHOLDS.maxWaitShare();
         }
-        return model.isCritical() ? 0.5 : claim.isWithinReserve(nowNanos) ? 0.25 : 0.125;
+        return model.isCritical() ? MAX_CRITICAL_QUEUE_SHARE : claim.isWithinReserve(nowNanos) ? 0.25 : 0.125;
+    }
+
+    /** The smaller a tenant, the longer the queue that its request may join. So a growing queue refuses the largest tenants first. */
+    private double raiseWaitShare(double waitShare, RequestRank rank) {
+        double maxShare = model.isCritical() ? MAX_CRITICAL_QUEUE_SHARE : THRESHOLDS.maxWaitShare();
+        return waitShare + Math.max(0, maxShare - waitShare) * rank.shareHeadroom;
     }
 
     private @Nullable Failure checkCpuWait(MachineLimiter machine, RequestRank rank, long slackNanos, long nowNanos) {
         congestedNanos = nowNanos;
         cpuLimitedUntilNanos = nowNanos + model.getPolicy().getDeadlineNanos();
         rank.recordContention(false);
+        claim.claimUnusedReserve(nowNanos);
         int callCount = waitingCount.applyAsInt(rank.value) + 1;
         long waitNanos = machine.estimateWaitNanos(claim, callCount, nowNanos);
         if (rank.isWithinShare() && rank.overtakes) {
@@ -206,7 +216,8 @@ public final class CapacityAdmission {
                     waitNanos,
                     callCount * model.responseTime.getMeanNanos() / Math.max(1, replicas.countInFlight(queueDigest)));
         }
-        return stretchWait(waitNanos, rank) > (long) ((double) slackNanos * getMaxWaitShare(nowNanos))
+        return stretchWait(waitNanos, rank)
+                        > (long) ((double) slackNanos * raiseWaitShare(getMaxWaitShare(nowNanos), rank))
                 ? createRefusal(
                         "has " + replicas.countReplicas(queueDigest) + " ready replicas, whose workers lack CPU time")
                 : null;
