@@ -42,6 +42,9 @@ public abstract class EndpointStream {
     /** {@code data} is valid only during the call. */
     protected abstract void readData(ByteBuf data, boolean endOfStream);
 
+    /** All data so far has been encoded, and the stream has not ended. The receiver must not write during the call. */
+    protected void onDataEncoded() {}
+
     public final int getId() {
         return id;
     }

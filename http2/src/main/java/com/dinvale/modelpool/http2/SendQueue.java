@@ -85,6 +85,8 @@ final class SendQueue<S extends EndpointStream> {
             }
             if (stream.outputEnded) {
                 completionListener.accept(stream);
+            } else {
+                stream.onDataEncoded();
             }
         }
     }

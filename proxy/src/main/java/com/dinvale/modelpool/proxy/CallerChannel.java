@@ -34,6 +34,11 @@ final class CallerChannel implements HttpService {
     private static final Http2Endpoint.Settings HTTP2_SETTINGS = new Http2Endpoint.Settings(
             Http2ServerConnection.MAX_STREAMS, 8 << 20, 16 << 10, /* validatesHeaders= */ true);
 
+    /** The first window while large calls are being refused. It holds the head that a gateway needs for its verdict. */
+    private static final int OVERLOAD_FIRST_WINDOW_BYTES = 8 << 10;
+
+    private static final long REFUSAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** Beyond this many on all connections, each still gets {@link #GUARANTEED_STREAMS}. Unread replies count too. */
     private static final int MAX_TOTAL_STREAMS = 32768;
 
@@ -62,6 +67,8 @@ final class CallerChannel implements HttpService {
     private @Nullable CallHeaders lastHeaders;
     private EventLoop targetLoop;
     private long criticalUntilNanos = System.nanoTime();
+    private long refusingUntilNanos = System.nanoTime();
+    private boolean refusingUploads;
     private boolean uploadCheckScheduled;
     private volatile boolean moving;
 
@@ -212,6 +219,25 @@ final class CallerChannel implements HttpService {
             criticalUntilNanos = arrivalNanos + CRITICAL_MEMORY_NANOS;
         }
         targetLoop = context.router().getLoop(arrivalNanos - criticalUntilNanos < 0);
+    }
+
+    void recordUploadRefusal() {
+        refusingUntilNanos = System.nanoTime() + REFUSAL_MEMORY_NANOS;
+    }
+
+    /** Whether the first window is reduced, so that a large body can wait in its caller for a gateway's verdict. */
+    boolean isRefusingUploads() {
+        return refusingUploads;
+    }
+
+    @Override
+    public void onReadComplete() {
+        long nowNanos = arrivalTimes.getReadStartNanos();
+        boolean refusing = nowNanos - refusingUntilNanos < 0 && nowNanos - criticalUntilNanos >= 0;
+        if (refusing != refusingUploads && connection instanceof Http2ServerConnection http2) {
+            refusingUploads = refusing;
+            http2.setFirstWindow(refusing ? OVERLOAD_FIRST_WINDOW_BYTES : HTTP2_SETTINGS.streamWindowBytes());
+        }
     }
 
     @Override

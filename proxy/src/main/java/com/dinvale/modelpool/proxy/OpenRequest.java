@@ -15,7 +15,7 @@ sealed class OpenRequest implements RequestListener permits MessageStream {
     static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
 
     final CallerChannel caller;
-    private final ServerExchange exchange;
+    final ServerExchange exchange;
 
     /** Null once it has its reply. */
     private @Nullable RelayedCall call;
@@ -36,7 +36,9 @@ sealed class OpenRequest implements RequestListener permits MessageStream {
 
     void readHeaders(CallHeaders headers) {
         startCall(headers);
-        exchange.allowBody(/* critical= */ false);
+        if (call == null || !call.isHeadFirst()) {
+            exchange.allowBody(/* critical= */ false);
+        }
     }
 
     final void startCall(CallHeaders headers) {

@@ -3,12 +3,16 @@ package com.dinvale.modelpool.proxy;
 import static com.dinvale.modelpool.api.pool.ModelSchema.MAX_REQUEST_BYTES;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.client.routing.BodyBuffer;
+import com.dinvale.modelpool.client.routing.BufferBudget;
 import com.dinvale.modelpool.client.routing.GatewayRequest;
 import com.dinvale.modelpool.client.routing.GatewayResponse;
 import com.dinvale.modelpool.client.routing.GatewayRouter;
+import com.dinvale.modelpool.client.routing.PartialCall;
 import com.dinvale.modelpool.client.routing.ReplyListener;
+import com.dinvale.modelpool.transport.http.Http2Exchange;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.AsciiString;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +40,9 @@ final class RelayedCall implements ReplyListener {
 
     private static final long FIRST_UPLOAD_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** More than the first window of a gateway that is refusing uploads, which therefore takes it all only after admission. */
+    private static final int HEAD_BYTES = 4 << 10;
+
     private final CallerChannel caller;
     private final GatewayRouter router;
     private final CallHeaders headers;
@@ -48,6 +55,12 @@ final class RelayedCall implements ReplyListener {
     private @Nullable Future<?> uploadTimer;
 
     private @Nullable Runnable cancelAction;
+    private @Nullable PartialCall partialCall;
+
+    /** Whether the caller may send the rest of the body only after a gateway has accepted its head. */
+    private boolean headFirst;
+
+    private boolean large;
     /** The model to which the call's heap is charged; null without a reservation. */
     private @Nullable String chargedModel;
 
@@ -73,6 +86,7 @@ final class RelayedCall implements ReplyListener {
             return;
         }
         uploading = true;
+        headFirst = headers.grpcInference && caller.isRefusingUploads() && owner.exchange instanceof Http2Exchange;
         if (!headers.restModelName.isEmpty()) {
             head.setModelName(headers.restModelName);
             selectShard();
@@ -162,13 +176,50 @@ final class RelayedCall implements ReplyListener {
             if (!reserveHeap()) {
                 return;
             }
+            readLength(data);
         }
         if (body == null) {
             body = new BodyBuffer(caller.context.budget(), critical);
         }
         if (!body.tryAppendRequest(data)) {
             refuseCall(Reason.NO_CAPACITY, caller.context.budget().describeExhaustion());
+        } else if (headFirst && partialCall == null && body.readableBytes() >= HEAD_BYTES) {
+            relayHead(body);
         }
+    }
+
+    /** Decides from the {@code firstData} of a gRPC message whether its head goes first. */
+    private void readLength(ByteBuf firstData) {
+        long messageBytes = firstData.readableBytes() < RequestHead.GRPC_PREFIX_BYTES
+                ? 0
+                : firstData.getUnsignedInt(firstData.readerIndex() + 1);
+        large = messageBytes > BufferBudget.MAX_SMALL_BYTES && !critical && !head.modelName.isEmpty();
+        if (headFirst && large) {
+            owner.exchange.holdBody();
+        } else if (headFirst) {
+            headFirst = false;
+            owner.exchange.allowBody(/* critical= */ false);
+        }
+    }
+
+    boolean isHeadFirst() {
+        return headFirst;
+    }
+
+    private void relayHead(BodyBuffer received) {
+        BodyBuffer headCopy = new BodyBuffer(caller.context.budget(), critical);
+        if (!headCopy.tryAppendRequest(received.slice(0, HEAD_BYTES))) {
+            headCopy.release();
+            refuseCall(Reason.NO_CAPACITY, caller.context.budget().describeExhaustion());
+            return;
+        }
+        partialCall = router.startPartialCall(createRequest(headCopy), this);
+        cancelAction = partialCall::cancel;
+    }
+
+    @Override
+    public void onHeadAccepted() {
+        caller.execute(() -> owner.exchange.allowBody(/* critical= */ false));
     }
 
     void finishBody() {
@@ -191,16 +242,23 @@ final class RelayedCall implements ReplyListener {
         }
         body = null;
         endUpload();
+        if (partialCall != null) {
+            partialCall.completeBody(received);
+        } else {
+            cancelAction = router.startCall(createRequest(received), this);
+        }
+    }
+
+    private GatewayRequest createRequest(ByteBuf content) {
         long timeoutNanos = Math.min(headers.timeoutNanos, head.timeoutNanos);
-        GatewayRequest request = new GatewayRequest(
+        return new GatewayRequest(
                 head.modelName,
                 headers.method,
                 headers.path,
                 headers.fields,
-                received,
+                content,
                 arrivalNanos,
                 headers.awaitsLoad() ? Math.min(timeoutNanos, LOAD_WAIT_TIMEOUT_NANOS) : timeoutNanos);
-        cancelAction = router.startCall(request, this);
     }
 
     /** Refuses the call at its deadline. The body may yet name a shorter one, so the checks recur at growing intervals. */
@@ -234,13 +292,13 @@ final class RelayedCall implements ReplyListener {
     }
 
     void refuseUpload(Failure failure) {
-        endUpload();
+        abortUpload();
         onFailure(failure);
     }
 
-    /** Ends a call that has not been relayed. */
+    /** Ends a call of which at most the head has been relayed. */
     private void refuseCall(Failure failure, int httpStatus) {
-        endUpload();
+        abortUpload();
         if (failure.reason() == Reason.NO_CAPACITY) {
             refreshProfile();
         }
@@ -275,7 +333,12 @@ final class RelayedCall implements ReplyListener {
             response.body().release();
         } else {
             ended = true;
+            endUpload();
             releaseHeap();
+            if (large
+                    && response.getLastHeaders().contains(Outcome.OUTCOME_HEADER, Outcome.OVERLOAD.getHeaderValue())) {
+                caller.recordUploadRefusal();
+            }
             owner.finishCall(response);
         }
     }
@@ -290,7 +353,17 @@ final class RelayedCall implements ReplyListener {
         ended = true;
     }
 
+    private void abortUpload() {
+        if (uploading && partialCall != null) {
+            partialCall.cancel();
+        }
+        endUpload();
+    }
+
     private void endUpload() {
+        if (!uploading) {
+            return;
+        }
         uploading = false;
         caller.forgetUpload(this);
         if (uploadTimer != null) {

@@ -61,6 +61,9 @@ final class FakeGateway implements AutoCloseable {
     final AtomicInteger pingCount = new AtomicInteger();
     /** The reason with which requests are refused, or null. */
     volatile String refusal;
+    /** Whether a gRPC call is refused at its first data. */
+    volatile boolean refusingEarly;
+
     /** Whether refusals say that the gateway is degraded. */
     volatile boolean degraded;
 
@@ -146,6 +149,18 @@ final class FakeGateway implements AutoCloseable {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, Http2StreamFrame frame) {
+            if (frame instanceof Http2DataFrame data && refusingEarly) {
+                if (!body.isReadable()) {
+                    body.writeBytes(data.content());
+                    Http2Headers trailers = new DefaultHttp2Headers()
+                            .status("200")
+                            .set("grpc-status", "8")
+                            .set("modelpool-outcome", "overload")
+                            .set("modelpool-reason", "QUOTA_EXCEEDED");
+                    context.writeAndFlush(new DefaultHttp2HeadersFrame(trailers, true));
+                }
+                return;
+            }
             if (frame instanceof Http2HeadersFrame headers) {
                 request = headers.headers();
             } else if (frame instanceof Http2DataFrame data) {

@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
 import com.dinvale.modelpool.testing.ResponsiveClock;
 import com.dinvale.modelpool.transport.Security;
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -18,6 +19,7 @@ import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -25,6 +27,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -45,6 +48,9 @@ class ProxyStreamTest {
     @AutoClose
     private final FakeGateway gateway = new FakeGateway(clock);
 
+    private final CompletableFuture<Void> bulkThreadPaused = new CompletableFuture<>();
+    private volatile CompletableFuture<Void> bulkThreadResumed = CompletableFuture.completedFuture(null);
+    private final ByteArrayOutputStream receivedData = new ByteArrayOutputStream();
     private final Address anyPort = new Address("127.0.0.1", 0);
     private final ProxyNode proxy = ProxyNode.start(
             new ProxySettings(
@@ -60,7 +66,7 @@ class ProxyStreamTest {
                     BUFFER_BYTES,
                     Duration.ofSeconds(40),
                     Duration.ZERO),
-            clock::getNanos);
+            this::readClockNanos);
     private final Socket socket = new Socket(InetAddress.getLoopbackAddress(), proxy.getGrpcPort());
     private final DefaultHttp2HeadersEncoder encoder = new DefaultHttp2HeadersEncoder();
     private final DefaultHttp2HeadersDecoder decoder = new DefaultHttp2HeadersDecoder(false);
@@ -76,8 +82,17 @@ class ProxyStreamTest {
         writeFrame(Http2FrameTypes.WINDOW_UPDATE, 0, 0, Unpooled.copyInt(1 << 30));
     }
 
+    private long readClockNanos() {
+        if (!bulkThreadResumed.isDone() && Thread.currentThread().getName().startsWith("proxy-bulk")) {
+            bulkThreadPaused.complete(null);
+            bulkThreadResumed.join();
+        }
+        return clock.getNanos();
+    }
+
     @AfterEach
     void stopProxy() throws IOException {
+        bulkThreadResumed.complete(null);
         socket.close();
         if (stopped == null) {
             proxy.drainAndStop();
@@ -130,6 +145,7 @@ class ProxyStreamTest {
             ByteBuf payload = Unpooled.wrappedBuffer(input.readNBytes(lengthAndType >>> 8));
             if ((byte) lengthAndType == Http2FrameTypes.DATA) {
                 receivedDataBytes += payload.readableBytes();
+                receivedData.writeBytes(ByteBufUtil.getBytes(payload));
             } else if ((byte) lengthAndType == Http2FrameTypes.HEADERS) {
                 Http2Headers headers = decoder.decodeHeaders(frameStreamId, payload);
                 if (last && frameStreamId == streamId) {
@@ -173,6 +189,75 @@ class ProxyStreamTest {
         assertThat(readTrailers(unaryId).get("grpc-message").toString()).contains("model 'bulk'", "limit on calls");
         gateway.holding = false;
         assertUnaryCallSucceeds("other");
+    }
+
+    @Test
+    void cancelledRequestsCountAsStreamsUntilEveryShardHasReleasedThem() throws Exception {
+        gateway.holding = true;
+        bulkThreadResumed = new CompletableFuture<>();
+        bulkThreadPaused.join();
+        byte[] message =
+                ModelInferRequest.newBuilder().setModelName("bulk").build().toByteArray();
+        ByteBuf messages = Unpooled.buffer();
+        for (int count = 0; count < 1000; count++) {
+            messages.writeByte(0).writeInt(message.length).writeBytes(message);
+        }
+        for (int count = 0; count < 40; count++) {
+            int streamId = openStream("ModelStreamInfer", "");
+            writeFrame(Http2FrameTypes.DATA, 0, streamId, messages.slice());
+            writeFrame(Http2FrameTypes.RST_STREAM, 0, streamId, Unpooled.copyInt(8));
+        }
+        sendMessage(openStream("ModelInfer", ""), "other", true);
+        assertThat(readTrailers(lastStreamId).get("grpc-message").toString()).contains("limit on open streams");
+        gateway.holding = false;
+        bulkThreadResumed.complete(null);
+        do {
+            sendMessage(openStream("ModelInfer", ""), "other", true);
+        } while (!readTrailers(lastStreamId).contains("grpc-status", "0"));
+    }
+
+    private static ByteBuf createLargeMessage() {
+        byte[] contents = new byte[300_000];
+        new Random(1).nextBytes(contents);
+        byte[] message = ModelInferRequest.newBuilder()
+                .setModelName("bulk")
+                .addRawInputContents(ByteString.copyFrom(contents))
+                .build()
+                .toByteArray();
+        return Unpooled.buffer().writeByte(0).writeInt(message.length).writeBytes(message);
+    }
+
+    private void sendRest(int streamId, ByteBuf message) throws IOException {
+        while (message.isReadable()) {
+            ByteBuf frame = message.readSlice(Math.min(message.readableBytes(), 16384));
+            writeFrame(Http2FrameTypes.DATA, message.isReadable() ? 0 : Http2Flags.END_STREAM, streamId, frame);
+        }
+    }
+
+    /** Has a whole large call refused, and then sends only the first 8 KiB of {@code message}. */
+    private int sendHeadAfterRefusal(ByteBuf message, boolean refusedAgain) throws Exception {
+        gateway.refusingEarly = true;
+        sendRest(openStream("ModelInfer", ""), createLargeMessage());
+        assertThat(readTrailers(lastStreamId).get(Outcome.REASON_HEADER)).hasToString("QUOTA_EXCEEDED");
+        // The proxy changes the first window at the end of its next read.
+        readTrailers(openStream("ModelInfer", LONG_VALUE + "x".repeat(1000)));
+        gateway.refusingEarly = refusedAgain;
+        writeFrame(Http2FrameTypes.DATA, 0, openStream("ModelInfer", ""), message.readSlice(8 << 10));
+        return lastStreamId;
+    }
+
+    @Test
+    void largeCallIsRefusedAtItsHeadDuringAnOverload() throws Exception {
+        int streamId = sendHeadAfterRefusal(createLargeMessage(), /* refusedAgain= */ true);
+        assertThat(readTrailers(streamId).get(Outcome.REASON_HEADER)).hasToString("QUOTA_EXCEEDED");
+    }
+
+    @Test
+    void largeCallThatIsAdmittedAtItsHeadArrivesUnchanged() throws Exception {
+        ByteBuf message = createLargeMessage();
+        sendRest(sendHeadAfterRefusal(message, /* refusedAgain= */ false), message);
+        assertThat(readTrailers(lastStreamId).get("grpc-status")).hasToString("0");
+        assertThat(receivedData.toByteArray()).isEqualTo(ByteBufUtil.getBytes(createLargeMessage()));
     }
 
     @Test

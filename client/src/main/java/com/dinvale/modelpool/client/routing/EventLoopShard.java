@@ -126,11 +126,11 @@ final class EventLoopShard {
                 modelName, name -> new ModelState(profiles.getOrDefault(name, ModelProfile.UNKNOWN)));
     }
 
-    RoutedCall startCall(GatewayRequest request, ReplyListener listener) {
+    RoutedCall startCall(GatewayRequest request, ReplyListener listener, boolean bodyComplete) {
         ModelState model = getModelState(request.modelName());
         // Another shard may have a newer profile.
         model.profile = profiles.getOrDefault(request.modelName(), ModelProfile.UNKNOWN);
-        RoutedCall call = new RoutedCall(callContext, request, model, listener);
+        RoutedCall call = new RoutedCall(callContext, request, model, listener, bodyComplete);
         if (closed) {
             call.endWithoutResult("the caller is closed");
             return call;
@@ -162,7 +162,7 @@ final class EventLoopShard {
                 Unpooled.EMPTY_BUFFER,
                 nowNanos,
                 POLL_PERIOD_NANOS);
-        startCall(request, new ReplyListener() {
+        ReplyListener listener = new ReplyListener() {
             @Override
             public void onResponse(GatewayResponse response) {
                 response.body().release();
@@ -184,7 +184,8 @@ final class EventLoopShard {
             // A later call asks again.
             @Override
             public void onFailure(Failure failure) {}
-        });
+        };
+        startCall(request, listener, /* bodyComplete= */ true);
     }
 
     private void scheduleCheck() {

@@ -235,13 +235,14 @@ final class GatewayConnection extends Http2Endpoint<Exchange> {
         }
     }
 
-    /** Sends a request; {@code body} stays the caller's. */
-    void startExchange(Exchange exchange, Http2Headers headers, List<String> varyingFields, ByteBuf body) {
+    /** Sends a request; {@code body} stays the caller's. Unless it is {@code complete}, {@link #writeData} sends the rest. */
+    void startExchange(
+            Exchange exchange, Http2Headers headers, List<String> varyingFields, ByteBuf body, boolean complete) {
         startWaiting();
         exchange.setConnection(this);
         openStream(exchange, headers, varyingFields, !body.isReadable());
         if (body.isReadable()) {
-            writeData(exchange, body.retainedDuplicate(), true);
+            writeData(exchange, body.retainedDuplicate(), complete);
         }
         if (exchange.getId() > MAX_STREAM_ID) {
             retire("stream ids exhausted");

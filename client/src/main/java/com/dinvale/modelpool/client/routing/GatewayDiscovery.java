@@ -135,7 +135,8 @@ final class GatewayDiscovery {
                 exchange,
                 member.gateway.createHeaders(HttpMethod.GET.asciiName(), PATH, List.of()),
                 List.of(),
-                Unpooled.EMPTY_BUFFER);
+                Unpooled.EMPTY_BUFFER,
+                /* complete= */ true);
     }
 
     /** Releases the body. A server without the path, such as a proxy, counts as ready and has no identity. */

@@ -2,10 +2,12 @@ package com.dinvale.modelpool.client.routing;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -111,11 +113,24 @@ public final class GatewayRouter {
      * @throws RejectedExecutionException if the loops have stopped
      */
     public Runnable startCall(GatewayRequest request, ReplyListener listener) {
+        return submitCall(request, listener, /* bodyComplete= */ true)::cancel;
+    }
+
+    /**
+     * Starts a large call with the head of its body, so that a gateway can refuse it before the caller has the rest
+     * (journal/gateway-pressure.md).
+     */
+    public PartialCall startPartialCall(GatewayRequest request, ReplyListener listener) {
+        return submitCall(request, listener, /* bodyComplete= */ false);
+    }
+
+    private PendingCall submitCall(GatewayRequest request, ReplyListener listener, boolean bodyComplete) {
         boolean critical = isCritical(request.modelName());
-        EventLoopShard shard = critical || request.body().readableBytes() <= BufferBudget.MAX_SMALL_BYTES
-                ? getShard(critical)
-                : bulkShards.get(Math.floorMod(nextBulkIndex.getAndIncrement(), bulkShards.size()));
-        PendingCall pending = new PendingCall(shard, request, listener);
+        EventLoopShard shard =
+                critical || (bodyComplete && request.body().readableBytes() <= BufferBudget.MAX_SMALL_BYTES)
+                        ? getShard(critical)
+                        : bulkShards.get(Math.floorMod(nextBulkIndex.getAndIncrement(), bulkShards.size()));
+        PendingCall pending = new PendingCall(shard, request, listener, bodyComplete);
         if (pending.shard.getLoop().inEventLoop()) {
             pending.start();
         } else {
@@ -143,25 +158,36 @@ public final class GatewayRouter {
         shards.forEach(shard -> shard.getLoop().execute(shard::close));
     }
 
-    private static final class PendingCall implements Runnable {
+    private static final class PendingCall implements PartialCall {
         private final EventLoopShard shard;
         private final GatewayRequest request;
         private final ReplyListener listener;
+        private final boolean bodyComplete;
         private @Nullable RoutedCall call;
 
-        PendingCall(EventLoopShard shard, GatewayRequest request, ReplyListener listener) {
+        PendingCall(EventLoopShard shard, GatewayRequest request, ReplyListener listener, boolean bodyComplete) {
+            this.bodyComplete = bodyComplete;
             this.shard = shard;
             this.request = request;
             this.listener = listener;
         }
 
         void start() {
-            call = shard.startCall(request, listener);
+            call = shard.startCall(request, listener, bodyComplete);
+        }
+
+        @Override
+        public void completeBody(ByteBuf body) {
+            if (shard.getLoop().isShuttingDown()) {
+                body.release();
+            } else {
+                shard.getLoop().execute(() -> Objects.requireNonNull(call).completeBody(body));
+            }
         }
 
         /** Cancels the call, in a task that follows the one that starts it. */
         @Override
-        public void run() {
+        public void cancel() {
             if (!shard.getLoop().isShuttingDown()) {
                 shard.getLoop().execute(() -> {
                     if (call != null) {

@@ -9,4 +9,7 @@ public interface ReplyListener {
 
     /** The call has no reply from a gateway that could be passed on. */
     void onFailure(Failure failure);
+
+    /** A gateway has taken the whole head of a {@link PartialCall}, so the rest is needed. May be repeated. */
+    default void onHeadAccepted() {}
 }

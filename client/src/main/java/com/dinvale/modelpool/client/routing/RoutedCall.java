@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.client.routing.GatewaySelector.Condition;
 import com.dinvale.modelpool.client.routing.GatewaySelector.Selection;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.util.ArrayList;
@@ -51,6 +52,11 @@ final class RoutedCall {
     private final ReplyListener listener;
     private final List<Attempt> attempts = new ArrayList<>(1);
     private final List<Gateway> refusingGateways = new ArrayList<>(0);
+
+    /** Only the head, unless {@link #bodyComplete}. */
+    private ByteBuf body;
+
+    private boolean bodyComplete;
     private @Nullable Future<?> deadlineTimer;
     private @Nullable Failure lastFailure;
     private String lossCause = "";
@@ -60,7 +66,10 @@ final class RoutedCall {
     private boolean bodyReleased;
     private boolean ended;
 
-    RoutedCall(Context context, GatewayRequest request, ModelState model, ReplyListener listener) {
+    RoutedCall(
+            Context context, GatewayRequest request, ModelState model, ReplyListener listener, boolean bodyComplete) {
+        this.bodyComplete = bodyComplete;
+        body = request.body();
         this.context = context;
         this.request = request;
         this.model = model;
@@ -161,7 +170,8 @@ final class RoutedCall {
     private @Nullable Selection selectGateway() {
         return bodyReleased
                 ? null
-                : context.selector().selectGateway(request.body().readableBytes(), this::hasTried);
+                : context.selector()
+                        .selectGateway(bodyComplete ? body.readableBytes() : Integer.MAX_VALUE, this::hasTried);
     }
 
     private boolean hasTried(Gateway gateway) {
@@ -205,18 +215,38 @@ final class RoutedCall {
             context.detector().recordSelection(selection.gateway().getAddress(), System.nanoTime());
             context.counters().attempts.increment();
             context.counters().duplicates.add(duplicate ? 1 : 0);
-            int bodyBytes = request.body().readableBytes();
-            context.counters().requestBytes.add(bodyBytes);
-            context.counters()
-                    .crossZoneRequestBytes
-                    .add(context.selector().isLocal(selection.gateway()) ? 0 : bodyBytes);
+            countRequestBytes(selection.gateway(), body.readableBytes());
         }
         attemptCount++;
         Attempt attempt = new Attempt(selection);
         attempts.add(attempt);
         Http2Headers headers =
                 attempt.gateway.createHeaders(request.method(), request.path(), request.extractTenant(fields));
-        attempt.connection.startExchange(attempt, headers, fields, request.body());
+        attempt.connection.startExchange(attempt, headers, fields, body, bodyComplete);
+    }
+
+    private void countRequestBytes(Gateway gateway, int byteCount) {
+        context.counters().requestBytes.add(byteCount);
+        context.counters().crossZoneRequestBytes.add(context.selector().isLocal(gateway) ? 0 : byteCount);
+    }
+
+    /** See {@link PartialCall#completeBody}. */
+    void completeBody(ByteBuf wholeBody) {
+        if (bodyReleased) {
+            wholeBody.release();
+            return;
+        }
+        int headBytes = body.readableBytes();
+        int restBytes = wholeBody.readableBytes() - headBytes;
+        body.release();
+        body = wholeBody;
+        bodyComplete = true;
+        for (Attempt attempt : List.copyOf(attempts)) {
+            // The caller's upload is not the gateway's latency.
+            attempt.startClockNanos = context.clock().getNanos();
+            countRequestBytes(attempt.gateway, restBytes);
+            attempt.connection.writeData(attempt, body.retainedSlice(body.readerIndex() + headBytes, restBytes), true);
+        }
     }
 
     private boolean mayRetry(RetryBudget budget) {
@@ -358,14 +388,15 @@ final class RoutedCall {
     private void releaseBody() {
         if (!bodyReleased) {
             bodyReleased = true;
-            request.body().release();
+            body.release();
         }
     }
 
     private final class Attempt extends Exchange {
         final Gateway gateway;
         final GatewayConnection connection;
-        private final long startClockNanos = context.clock().getNanos();
+        private long startClockNanos = context.clock().getNanos();
+        private boolean headAccepted;
         private long nextPollAgeNanos;
         /** The age at which it last counted as evidence; 0 if it has not. */
         private long sampledAgeNanos;
@@ -381,7 +412,8 @@ final class RoutedCall {
          * request that is slow by itself would be slow elsewhere too.
          */
         Condition checkCondition(long nowNanos, long clockNanos) {
-            long ageNanos = clockNanos - startClockNanos;
+            // Once the gateway has the head, the call waits for its caller.
+            long ageNanos = headAccepted && !bodyComplete ? 0 : clockNanos - startClockNanos;
             boolean overdue = model.latencies.isOverdue(ageNanos);
             if (overdue) {
                 recordSample(ageNanos);
@@ -431,7 +463,7 @@ final class RoutedCall {
             attempts.remove(this);
             Failure failure = WireHeaders.findFailure(response.getLastHeaders());
             if (failure != null && failure.reason().getOutcome() != Outcome.INVALID) {
-                if (failure.reason().getOutcome() == Outcome.FALLBACK) {
+                if (failure.reason().getOutcome() == Outcome.FALLBACK && bodyComplete) {
                     recordSample(getTimeoutNanos());
                 }
                 handleFailure(this, response, failure);
@@ -466,9 +498,15 @@ final class RoutedCall {
         /** Gives up further attempts, because the requests that fill the buffers would wait for their own responses. */
         @Override
         void onBufferShortage() {
-            if (!bodyReleased && request.body().readableBytes() > BufferBudget.MAX_SMALL_BYTES) {
+            if (!bodyReleased && body.readableBytes() > BufferBudget.MAX_SMALL_BYTES) {
                 releaseBody();
             }
+        }
+
+        @Override
+        protected void onDataEncoded() {
+            headAccepted = true;
+            listener.onHeadAccepted();
         }
 
         @Override
