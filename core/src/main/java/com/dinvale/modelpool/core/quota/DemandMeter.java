@@ -44,8 +44,8 @@ final class DemandMeter {
     }
 
     /** Whether the last request is older than any peak that is remembered. */
-    boolean isIdle(long nowNanos) {
-        return nowNanos - lastRequestNanos > 2 * THRESHOLDS.demandWindowNanos();
+    boolean isIdle(long nowNanos, long quietNanos) {
+        return nowNanos - lastRequestNanos > quietNanos;
     }
 
     /** Whether the time since the last request is too long for the rate that the level implies. */

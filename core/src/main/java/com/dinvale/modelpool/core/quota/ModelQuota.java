@@ -68,12 +68,12 @@ final class ModelQuota {
         return share.getPolicy();
     }
 
-    /** Whether a new object with a full bucket would decide the same. */
-    boolean isIdle(long nowNanos) {
+    /** Whether a new object with a full bucket would decide the same, apart from the demand before the last {@code quietNanos}. */
+    boolean isIdle(long nowNanos, long quietNanos) {
         return protocol.isIdle()
                 && deferredDebtCount == 0
                 && nowNanos >= overdraftRenewalNanos
-                && share.localDemand.isIdle(nowNanos)
+                && share.localDemand.isIdle(nowNanos, quietNanos)
                 && share.bucket.isFull(nowNanos)
                 && ceiling.isFull(nowNanos)
                 && duplicates.isFull(nowNanos)

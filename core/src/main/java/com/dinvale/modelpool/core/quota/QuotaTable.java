@@ -30,6 +30,11 @@ final class QuotaTable {
      */
     private static final int MAX_EAGER_CHANGES = 2048;
 
+    /** Beyond this many quotas, the demand of an idle one is remembered only for {@link #CROWDED_QUIET_NANOS}. */
+    private static final int MAX_REMEMBERED_COUNT = 16_384;
+
+    private static final long CROWDED_QUIET_NANOS = 1_000_000_000L;
+
     private final PeerGroup peers;
     private final Consumer<QuotaProtocol> roleListener;
     private final ShareHistory history = new ShareHistory();
@@ -174,12 +179,17 @@ final class QuotaTable {
 
     /** Runs on every tick, and checks each quota about once in a demand window. */
     void dropIdleQuotas(long nowNanos) {
-        for (long count = Math.ceilDiv(quotas.size() * THRESHOLDS.tickNanos(), THRESHOLDS.demandWindowNanos());
-                count > 0;
-                count--) {
+        long checkCount = Math.ceilDiv(quotas.size() * THRESHOLDS.tickNanos(), THRESHOLDS.demandWindowNanos());
+        // Each quota beyond the limit adds a check, so that the drops keep up with a scan of a catalog.
+        checkCount += Math.clamp(quotas.size() - MAX_REMEMBERED_COUNT, 0, quotas.size() / 8);
+        for (; checkCount > 0; checkCount--) {
+            long quietNanos =
+                    quotas.size() > MAX_REMEMBERED_COUNT ? CROWDED_QUIET_NANOS : 2 * THRESHOLDS.demandWindowNanos();
             Map.Entry<String, ModelQuota> entry = quotas.pollFirstEntry();
             ModelQuota quota = entry.getValue();
-            if (!isRemoved(entry.getKey()) && quota.isIdle(nowNanos) && isDroppable(quota.getPolicy(), nowNanos)) {
+            if (!isRemoved(entry.getKey())
+                    && quota.isIdle(nowNanos, quietNanos)
+                    && isDroppable(quota.getPolicy(), nowNanos)) {
                 quota.protocol.close();
             } else {
                 quotas.put(entry.getKey(), quota);
