@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The loops that take over the sockets of small calls, to clients and to workers, while the routing loop is saturated. At
  * other times those stay on the routing loop, because a hand-over between idle threads costs more than a small call
- * (journal/gateway-threads.md). Thread-safe.
+ * (journal/gateway-threads.md). The cost of spread calls does not show whether one loop could serve them, so the
+ * routing loop takes the sockets back, one group at a time, while it has capacity left. Thread-safe.
  */
 public final class CallLoops implements AutoCloseable {
     /** A routing loop that gets less of a CPU is starved, which more threads would not cure. */
@@ -36,6 +37,13 @@ public final class CallLoops implements AutoCloseable {
     /** The hand-overs add at least a quarter, so the routing loop alone can do what takes all loops this many CPUs. */
     private static final double MIN_SPREAD_CPU_COUNT = 1.25;
 
+    private static final int GROUP_COUNT = 4;
+
+    /** The samples with capacity left before a group returns. Each return that saturates the routing loop doubles them. */
+    private static final int MIN_RETURN_SAMPLE_COUNT = 4;
+
+    private static final int MAX_RETURN_SAMPLE_COUNT = 256;
+
     private static final int RUSAGE_THREAD = 1;
     private static final int RUSAGE_FIELD_COUNT = 18;
     private static final int VOLUNTARY_SWITCHES_INDEX = 16;
@@ -48,14 +56,18 @@ public final class CallLoops implements AutoCloseable {
     private final MemorySegment getrusage = Libc.findFunction("getrusage");
     private final MemorySegment usage = Arena.ofAuto().allocate(JAVA_LONG, RUSAGE_FIELD_COUNT);
     private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
-    private volatile boolean active;
+    private volatile int spreadGroupCount;
 
     // Guarded by this.
     private @Nullable IoLoops loops;
     private long sampledNanos;
     private long sampledCpuNanos;
     private long sampledSleepCount;
-    private int contraryCount;
+    private int saturatedSampleCount;
+    private int lightSampleCount;
+    private int spareSampleCount;
+    private int returnSampleCount = MIN_RETURN_SAMPLE_COUNT;
+    private long samplesSinceReturn = MAX_RETURN_SAMPLE_COUNT;
 
     /** Critical and other models each get {@code loopCount} loops. With fewer than two, there is no CPU to spread to. */
     public CallLoops(NodeLoop routingLoop, int loopCount) {
@@ -68,7 +80,12 @@ public final class CallLoops implements AutoCloseable {
     }
 
     public boolean isActive() {
-        return active;
+        return spreadGroupCount > 0;
+    }
+
+    /** Whether the socket with the constant {@code hash} belongs on one of these loops. */
+    public boolean isSpread(long hash) {
+        return Math.floorMod(hash, GROUP_COUNT) < spreadGroupCount;
     }
 
     public synchronized NodeLoop selectLoop(boolean critical) {
@@ -112,14 +129,30 @@ public final class CallLoops implements AutoCloseable {
 
     /** {@code cpuCount} is what the routing loop and these loops have used together; {@code sleepsPerSecond} are the former's. */
     public synchronized void recordUtilization(double cpuCount, double sleepsPerSecond) {
-        boolean contrary = active
-                ? cpuCount < MIN_SPREAD_CPU_COUNT
-                : cpuCount > MIN_UTILIZATION && sleepsPerSecond < MAX_SLEEPS_PER_SECOND;
-        contraryCount = contrary ? contraryCount + 1 : 0;
-        if (contraryCount == MIN_SAMPLE_COUNT) {
-            contraryCount = 0;
-            active = !active;
+        boolean saturated = cpuCount > MIN_UTILIZATION && sleepsPerSecond < MAX_SLEEPS_PER_SECOND;
+        boolean light = isActive() && cpuCount < MIN_SPREAD_CPU_COUNT;
+        saturatedSampleCount = saturated && spreadGroupCount < GROUP_COUNT ? saturatedSampleCount + 1 : 0;
+        lightSampleCount = light ? lightSampleCount + 1 : 0;
+        spareSampleCount = isActive() && sleepsPerSecond > 2 * MAX_SLEEPS_PER_SECOND ? spareSampleCount + 1 : 0;
+        samplesSinceReturn++;
+        if (saturatedSampleCount == MIN_SAMPLE_COUNT) {
+            returnSampleCount = samplesSinceReturn <= 2L * MIN_RETURN_SAMPLE_COUNT
+                    ? Math.min(2 * returnSampleCount, MAX_RETURN_SAMPLE_COUNT)
+                    : MIN_RETURN_SAMPLE_COUNT;
+            setSpreadGroupCount(GROUP_COUNT);
+        } else if (lightSampleCount == MIN_SAMPLE_COUNT) {
+            setSpreadGroupCount(0);
+        } else if (spareSampleCount == returnSampleCount) {
+            samplesSinceReturn = 0;
+            setSpreadGroupCount(spreadGroupCount - 1);
         }
+    }
+
+    private void setSpreadGroupCount(int groupCount) {
+        spreadGroupCount = groupCount;
+        saturatedSampleCount = 0;
+        lightSampleCount = 0;
+        spareSampleCount = 0;
     }
 
     /** Must not be called on an event loop. */

@@ -188,7 +188,7 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
         CallLoops loops = context.callLoops().get();
         // A worker of release 0.4.0 needs the channel's id in every message.
         if (loops == null
-                || !loops.isActive()
+                || !loops.isSpread(channelId)
                 || !workerReadsParameters
                 || findPriority(dispatch.getModel()) == Priority.CRITICAL) {
             return null;

@@ -267,7 +267,7 @@ final class ClientConnection implements Executor {
     private void moveTo(TrafficClass trafficClass) {
         TrafficClass spreadClass = recentlyCritical ? TrafficClass.LIGHT_CRITICAL : TrafficClass.LIGHT_BULK;
         TrafficClass targetClass =
-                trafficClass == TrafficClass.LIGHT && state.callLoops.isActive() ? spreadClass : trafficClass;
+                trafficClass == TrafficClass.LIGHT && state.callLoops.isSpread(hashCode()) ? spreadClass : trafficClass;
         if (targetClass == loopClass || moving || isInputClosed() || !canMove()) {
             return;
         }
