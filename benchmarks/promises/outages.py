@@ -68,8 +68,8 @@ class Outages:
         self.wait_for_revocation("the return of all nodes")
 
     def cut_pool_power(self) -> None:
-        """Every node loses power. A zone stays off until the others have acknowledged a revocation."""
-        absent = self.choose_zone()
+        """Every node loses power. A zone stays off, except for its controller, until a revocation is acknowledged."""
+        absent = [node for node in self.choose_zone() if node not in self.scenario.controllers]
         self.machines.power_off(list(self.cluster.nodes))
         self.power_on_nodes([node for node in self.cluster.nodes if node not in absent], {})
         self.wait_for_revocation("a power cut without one zone")

@@ -36,7 +36,7 @@ final class NodeConnection implements NodeSession {
     private @Nullable SessionRegistry registry;
     private @Nullable Consumer<Policy> policyReceiver;
     private NodeHello hello = NodeHello.getDefaultInstance();
-    private boolean promiseRequested;
+    private @Nullable Consumer<NodeHello> answerReceiver;
     private PolicyVersion reportedVersion = PolicyVersion.getDefaultInstance();
     private long policyRevision;
     private long sentRevision;
@@ -109,6 +109,9 @@ final class NodeConnection implements NodeSession {
             redirectNode(
                     "", "the node's address '" + invalidAddress.get() + "' is not HOST:PORT; check --advertise-host");
         } else {
+            if (answerReceiver != null) {
+                answerReceiver.accept(hello);
+            }
             helloHandler.accept(this);
         }
     }
@@ -139,19 +142,19 @@ final class NodeConnection implements NodeSession {
                 .build());
     }
 
-    /** Asks the gateway for {@code promise} and returns true, once for each link. Its answer is another hello. */
-    boolean requestPromise(EpochPromise promise) {
-        if (promiseRequested) {
+    /** Asks the gateway for {@code promise} and returns true, once for each link. Its answer is another hello, which {@code receiver} gets too. */
+    boolean requestPromise(EpochPromise promise, Consumer<NodeHello> receiver) {
+        if (hasRequestedPromise()) {
             return false;
         }
-        promiseRequested = true;
+        answerReceiver = receiver;
         helloTimer = scheduler.schedule(SESSIONS.helloTimeout().toNanos(), this::close);
         send(ControllerMessage.newBuilder().setPromiseRequest(promise).build());
         return true;
     }
 
     boolean hasRequestedPromise() {
-        return promiseRequested;
+        return answerReceiver != null;
     }
 
     /** Returns whether a leader has welcomed the node on this link. */

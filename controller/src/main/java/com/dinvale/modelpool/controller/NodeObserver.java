@@ -7,10 +7,13 @@ import com.dinvale.modelpool.api.proto.EpochPromise;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.controller.raft.Nodes;
 import com.dinvale.modelpool.core.recovery.HandoverRule;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -25,16 +28,18 @@ final class NodeObserver implements Nodes {
     private final Scheduler clock;
     private final Map<String, Caller> callers = new HashMap<>();
     private volatile List<Contact> contacts = List.of();
-    private volatile PromiseRequest request = new PromiseRequest(EpochPromise.getDefaultInstance(), List.of());
+    private volatile PromiseRequest request =
+            new PromiseRequest(EpochPromise.getDefaultInstance(), _ -> false, _ -> {});
 
     /** {@code firstNanos} is the time of the first hello since the node last had a session or was forgotten. */
     private record Caller(NodeConnection connection, long firstNanos) {}
 
     private record Contact(NodeHello hello, long silenceNanos, boolean searching) {}
 
-    private record PromiseRequest(EpochPromise promise, List<String> gatewayIds) {
+    private record PromiseRequest(
+            EpochPromise promise, Predicate<NodeHello> filter, Consumer<NodeHello> answerReceiver) {
         boolean isPending(NodeHello hello) {
-            return gatewayIds.contains(hello.getNodeId()) && !hello.getPromise().equals(promise);
+            return hello.hasPromise() && filter.test(hello);
         }
     }
 
@@ -57,7 +62,8 @@ final class NodeObserver implements Nodes {
             callers.put(id, new Caller(connection, clock.getNanos()));
         }
         PromiseRequest current = request;
-        return current.isPending(connection.getHello()) && connection.requestPromise(current.promise());
+        return current.isPending(connection.getHello())
+                && connection.requestPromise(current.promise(), current.answerReceiver());
     }
 
     void onTick() {
@@ -79,11 +85,9 @@ final class NodeObserver implements Nodes {
                 })
                 .toList();
         PromiseRequest current = request;
-        for (String id : current.gatewayIds()) {
-            Caller caller = callers.get(id);
+        for (Caller caller : List.copyOf(callers.values())) {
             // A gateway in a session is asked at its next hello.
-            if (caller != null
-                    && current.isPending(caller.connection().getHello())
+            if (current.isPending(caller.connection().getHello())
                     && caller.connection().isSession()
                     && !caller.connection().hasRequestedPromise()) {
                 caller.connection().close();
@@ -98,7 +102,18 @@ final class NodeObserver implements Nodes {
 
     @Override
     public void requestPromises(EpochPromise promise, List<String> gatewayIds) {
-        request = new PromiseRequest(promise, gatewayIds);
+        request = new PromiseRequest(
+                promise,
+                hello -> gatewayIds.contains(hello.getNodeId())
+                        && !hello.getPromise().equals(promise),
+                _ -> {});
+    }
+
+    @Override
+    public Collection<NodeHello> repeatPromiseRequest(EpochPromise promise) {
+        Map<String, NodeHello> answers = new ConcurrentHashMap<>();
+        request = new PromiseRequest(promise, _ -> true, answer -> answers.put(answer.getNodeId(), answer));
+        return answers.values();
     }
 
     @Override

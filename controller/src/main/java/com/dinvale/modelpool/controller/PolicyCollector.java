@@ -52,8 +52,7 @@ final class PolicyCollector {
             return false;
         }
         NodeHello hello = connection.getHello();
-        answers.add(new GatewayPoll.Answer(
-                hello.getNodeId(), connection.getHelloVersion(), hello.getCaughtUp() || hello.getResumed()));
+        answers.add(new GatewayPoll.Answer(hello.getNodeId(), connection.getHelloVersion(), hello.getCaughtUp()));
         if (connection.getRole() != NodeRole.GATEWAY || isCollected(connection.getHelloVersion())) {
             return false;
         }

@@ -286,8 +286,8 @@ class ControllerRandomFaultsTest {
     }
 
     /**
-     * Every controller and gateway loses power. The majorities return in any order, and must serve by themselves. The
-     * absent members return later, with any earlier disks.
+     * Every controller and one gateway lose power. A majority of the members returns in any order, and must serve with the
+     * other gateways as witnesses. The absent members return later, with any earlier disks.
      */
     private void failPowerWithAbsentMinority() throws IOException {
         List<String> absentIds = selectMinority();
@@ -295,7 +295,7 @@ class ControllerRandomFaultsTest {
         // A gateway that has just returned may not have its vote back yet.
         TestCluster.waitUntil("three voting gateways", this::areAllGatewaysVoting);
         memberIds.forEach(id -> fixture.getProcesses(id).killNode(id));
-        fixture.killNodes(gatewayIds);
+        fixture.killNodes(List.of(gatewayIds.getFirst()));
         for (String id : memberIds) {
             stopController(id, false);
         }
@@ -303,9 +303,7 @@ class ControllerRandomFaultsTest {
                 memberIds.stream().filter(id -> !absentIds.contains(id)).toList();
         for (String id : shuffleList(
                 Stream.concat(presentIds.stream(), gatewayIds.stream().skip(1)).toList())) {
-            if (gatewayIds.contains(id)) {
-                fixture.startNodes(List.of(id));
-            } else {
+            if (presentIds.contains(id)) {
                 startController(id, memberIds);
             }
             sleepRandomly();

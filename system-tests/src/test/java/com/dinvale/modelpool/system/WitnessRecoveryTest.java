@@ -14,7 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A majority of the controllers continues without the others, with the gateways' disks as witnesses. */
+/** A majority of the controllers continues without the others, with the running gateways as witnesses. */
 class WitnessRecoveryTest {
     private static final List<String> GATEWAY_IDS = List.of("gateway-0", "gateway-1", "gateway-2");
     private static ControllerFixture fixture;
@@ -30,15 +30,43 @@ class WitnessRecoveryTest {
         fixture.close();
     }
 
+    /** The nodes see the same if one of the members and one of the gateways have returned with snapshots of their disks. */
     @Test
-    void majoritiesRecoverFromAPowerCutAndFromACrashBesideAnAbsentMember() {
+    void restartedGatewaysAreNoWitnessesAndAnEmptyMemberEndsTheWait() {
         fixture.writeValue(++lastValue);
         String absentId = fixture.findLeader();
         List<String> otherIds = fixture.getOtherIds(absentId);
         fixture.killNodes(fixture.getIds());
         fixture.killNodes(GATEWAY_IDS);
 
-        fixture.startNodes(List.of(otherIds.getFirst(), "gateway-1", otherIds.getLast(), "gateway-2"));
+        fixture.startNodes(GATEWAY_IDS);
+        fixture.startNodes(otherIds);
+
+        TestCluster.waitUntil(
+                "the objection to the gateways",
+                () -> fixture.getClient(otherIds.getFirst())
+                        .getJson("/v1/members")
+                        .toString()
+                        .contains("if they had kept running"));
+        assertThat(fixture.getClient(otherIds.getFirst())
+                        .sendRequest("GET", "/v1/pool", null)
+                        .status())
+                .isEqualTo(503);
+
+        fixture.cluster.getProcesses().startNode(absentId, true);
+        fixture.assertValueEverywhere(lastValue);
+        GATEWAY_IDS.forEach(fixture.cluster.getCluster()::waitUntilReady);
+    }
+
+    @Test
+    void majorityRecoversFromACrashOfAllMembersAndFromACrashBesideAnAbsentMember() {
+        fixture.writeValue(++lastValue);
+        String absentId = fixture.findLeader();
+        List<String> otherIds = fixture.getOtherIds(absentId);
+        fixture.killNodes(fixture.getIds());
+        fixture.killNodes(List.of("gateway-0"));
+
+        fixture.startNodes(otherIds);
 
         fixture.cluster.getCluster().waitUntilReady("gateway-1");
         assertThat(ControllerFixture.parseValue(fixture.readPool(otherIds.getFirst())))

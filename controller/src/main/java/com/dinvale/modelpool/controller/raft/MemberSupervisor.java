@@ -324,11 +324,12 @@ public final class MemberSupervisor implements AutoCloseable {
             }
             storage.storePromise(promise);
             startToken = drawStartToken();
+            boolean running = findMember() != null;
             stopServer();
             // The proposer counts on this member to wait, which no report of a stop may override.
             state = new Stopped(new StartPlanner.Unproven());
             setWaitCause(RecoveryRule.RESTORE_CAUSE);
-            return getStatus();
+            return getStatus().toBuilder().setStoppedByPromise(running).build();
         });
     }
 

@@ -5,16 +5,20 @@ import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.R
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.EpochPromise;
 import com.dinvale.modelpool.api.proto.MemberStatus;
+import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.core.recovery.RecoveryRule;
 import com.dinvale.modelpool.core.recovery.WitnessRecovery;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Does the I/O of a {@link WitnessRecovery}. Needs the supervisor's lock. */
@@ -34,13 +38,15 @@ final class RecoveryDriver {
 
     /** Makes one transition, and may begin an epoch. Returns why the recovery waits; empty if none is under way. */
     String runStep(Map<String, MemberStatus> statuses) throws IOException {
-        WitnessRecovery.Step step = advanceRecovery(statuses);
+        WitnessRecovery.Step step =
+                advanceRecovery(statuses, supervisor.getNodes().listHellos());
+        supervisor.getNodes().requestPromises(recovery.proposal(), step.gatewayIds());
         if (recovery.phase() != WitnessRecovery.Phase.ASKING_MEMBERS) {
             return step.cause();
         }
         supervisor.setRestoring(true);
         try {
-            step = advanceRecovery(collectPromises(recovery.proposal(), statuses));
+            step = awaitWitnesses(collectPromises(recovery.proposal(), statuses));
             if (step.origin() != null) {
                 supervisor.getEpochTracker().beginEpoch(step.origin(), true);
             }
@@ -57,17 +63,33 @@ final class RecoveryDriver {
         supervisor.getNodes().requestPromises(recovery.proposal(), List.of());
     }
 
-    private WitnessRecovery.Step advanceRecovery(Map<String, MemberStatus> statuses) {
+    /** Asks the gateways again after the members of {@code replies} have stopped. Blocks until the attempt ends or times out. */
+    private WitnessRecovery.Step awaitWitnesses(Map<String, MemberStatus> replies) {
+        Collection<NodeHello> answers = supervisor.getNodes().repeatPromiseRequest(recovery.proposal());
+        long startNanos = System.nanoTime();
+        while (true) {
+            Stream<NodeHello> otherHellos =
+                    supervisor.getNodes().listHellos().stream().filter(hello -> !hello.hasPromise());
+            WitnessRecovery.Step step = advanceRecovery(
+                    replies, Stream.concat(answers.stream(), otherHellos).toList());
+            if (recovery.phase() != WitnessRecovery.Phase.ASKING_MEMBERS
+                    || System.nanoTime() - startNanos > RAFT.transferTimeout().toNanos()) {
+                return step;
+            }
+            LockSupport.parkNanos(RAFT.epochPollPeriod().toNanos());
+        }
+    }
+
+    private WitnessRecovery.Step advanceRecovery(Map<String, MemberStatus> statuses, List<NodeHello> hellos) {
         WitnessRecovery.Step step = recovery.advanceRecovery(new WitnessRecovery.Observation(
                 id,
                 statuses,
                 () -> readLogState(Objects.requireNonNull(statuses.get(id))),
-                supervisor.getNodes().listHellos(),
+                hellos,
                 () -> UUID.randomUUID().toString(),
                 System.nanoTime(),
                 System.currentTimeMillis()));
         recovery = step.next();
-        supervisor.getNodes().requestPromises(recovery.proposal(), step.gatewayIds());
         if (recovery.phase() == WitnessRecovery.Phase.IDLE) {
             cachedState = null;
         }

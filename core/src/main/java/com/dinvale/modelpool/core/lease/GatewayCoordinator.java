@@ -169,6 +169,11 @@ public final class GatewayCoordinator {
         return lease.isCaughtUp();
     }
 
+    /** Whether a leader has granted this process a lease, so that its policy does not depend on the age of its disk. */
+    public boolean isConfirmedByLeader() {
+        return lease.isConfirmedByLeader();
+    }
+
     /**
      * Whether this gateway hears neither the leader nor a peer, or did not within {@code recoveryNanos}, or has just resumed from a pause
      * of a second or more.

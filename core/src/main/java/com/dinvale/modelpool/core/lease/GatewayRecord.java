@@ -16,6 +16,9 @@ final class GatewayRecord {
     /** The incarnation was running at this time, or started later. */
     long probedNanos;
 
+    /** The leader has confirmed its leadership since the incarnation started, so no recovery had ended the term by then. */
+    boolean granted;
+
     GatewayRecord(LeaseRequestMessage first) {
         latest = first;
     }

@@ -218,16 +218,25 @@ public final class LeaseAuthority {
         log.confirmLeadership(confirmed -> {
             confirming = false;
             if (confirmed && !closed) {
-                batch.forEach((gatewayId, report) -> sendReply(
-                        gatewayId,
-                        LeaseReplyMessage.newBuilder()
-                                .setGrant(LeaseGrant.newBuilder()
-                                        .setIncarnation(report.getIncarnation())
-                                        .setRenewalNanos(report.getRenewalNanos())
-                                        .setRevision(log.getPolicy().getRevision()))));
+                batch.forEach(this::grantLease);
+                completeAcknowledgements();
                 renewLeases();
             }
         });
+    }
+
+    private void grantLease(String gatewayId, LeaseRequestMessage report) {
+        GatewayRecord record = records.get(gatewayId);
+        if (record != null && record.latest.getIncarnation() == report.getIncarnation()) {
+            record.granted = true;
+        }
+        sendReply(
+                gatewayId,
+                LeaseReplyMessage.newBuilder()
+                        .setGrant(LeaseGrant.newBuilder()
+                                .setIncarnation(report.getIncarnation())
+                                .setRenewalNanos(report.getRenewalNanos())
+                                .setRevision(log.getPolicy().getRevision())));
     }
 
     private void onFenced() {
@@ -249,10 +258,16 @@ public final class LeaseAuthority {
         }
     }
 
-    /** Returns the highest revision that a blocking set of the voters has applied. */
+    /**
+     * Returns the highest revision that a blocking set of the voters has applied. A process counts only after its first grant,
+     * because an old disk may lack its promise to refuse this leader.
+     */
     private long computeBlockingRevision() {
         long[] revisions = GatewayMembers.listVoters(log.getPolicy().getGatewaysList()).stream()
-                .mapToLong(this::getAppliedRevision)
+                .map(voter -> Optional.ofNullable(GatewayRecord.findRecord(records, voter)))
+                .mapToLong(record -> record.filter(found -> found.granted)
+                        .map(GatewayRecord::getAppliedRevision)
+                        .orElse(0L))
                 .sorted()
                 .toArray();
         return revisions.length == 0

@@ -22,8 +22,8 @@ public record GatewayPoll(List<Policy> policies, List<Answer> answers) {
     /**
      * A version that a gateway or worker holds.
      *
-     * @param stateful the node is a gateway that knows every fenced revision that it has helped to fence, from its own disk
-     *     or because it has caught up
+     * @param stateful the node is a gateway that knows every fenced revision that it has helped to fence, because it has
+     *     caught up. Its own disk proves nothing, because that may be a snapshot
      */
     public record Answer(String nodeId, PolicyVersion version, boolean stateful) {}
 
@@ -89,7 +89,7 @@ public record GatewayPoll(List<Policy> policies, List<Answer> answers) {
                                 ? "no answer from "
                                 : divergentIds.contains(id)
                                         ? "other changes on "
-                                        : "a restart with an empty or copied --data-dir of ",
+                                        : "a restart, possibly with an old disk, of ",
                         TreeMap::new,
                         Collectors.toList()))
                 .entrySet()

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * does the I/O that each phase names (journal/witness-recovery.md).
  *
  * <p>This is the first phase of Paxos with two sets of acceptors. A majority of the gateways and a majority of the members
- * each store a promise of the epoch, which ends the earlier ones, and show what they hold. Either majority alone would
- * reveal every acknowledged change and every earlier promise, so it takes an old disk in both to lose one.
+ * each store a promise of the epoch, which ends the earlier ones, and show what they hold. Any of the members' disks may be
+ * old, so the proof is what the gateway processes have in memory ({@link WitnessRule}). They answer again once the members
+ * have stopped: until then, one that restarts without its promise can still join a leader of the earlier epoch.
  *
  * <pre>
  * Phase            Event                                                  Next phase
@@ -36,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * ASKING_GATEWAYS  a majority of the gateways has promised                ASKING_MEMBERS
  * ASKING_GATEWAYS  the witnesses no longer agree                          DELAYING
  * ASKING_GATEWAYS  another member has been promised an epoch as high      IDLE
- * ASKING_MEMBERS   a majority of the members has promised and stopped     IDLE, with the origin of the new epoch
- * ASKING_MEMBERS   otherwise                                              IDLE
+ * ASKING_MEMBERS   no majority of the members has promised and stopped    IDLE
+ * ASKING_MEMBERS   a majority of the gateways has answered since then     IDLE, with the origin of the new epoch
  * any other        this member is no longer the proposer                  IDLE
  * </pre>
  *
@@ -59,7 +60,10 @@ public record WitnessRecovery(Phase phase, EpochPromise proposal, long startNano
         DELAYING,
         /** It sends {@code proposal} to the gateways of {@link Step#gatewayIds}. */
         ASKING_GATEWAYS,
-        /** It holds back every start, sends {@code proposal} to the members, and passes their replies as the statuses. */
+        /**
+         * It holds back every start, sends {@code proposal} to the members, and passes their replies as the statuses. It then
+         * repeats the request to the gateways, and passes only their answers as the gateways' hellos, until its timeout.
+         */
         ASKING_MEMBERS
     }
 
@@ -173,9 +177,11 @@ public record WitnessRecovery(Phase phase, EpochPromise proposal, long startNano
 
     private Step askGateways(Observation observation) {
         ControllerState state = observation.logState().get();
+        boolean majorityRunning =
+                RecoveryRule.isMajorityRunning(observation.getSelf().getGroup(), observation.statuses());
         Optional<String> objection = findMemberObjection(
                         observation.getSelf().getGroup(), state, observation.statuses())
-                .or(() -> WitnessRule.findObjection(state, observation.hellos(), _ -> true));
+                .or(() -> WitnessRule.findObjection(state, observation.hellos(), majorityRunning, _ -> true));
         if (objection.isPresent()) {
             return moveTo(Phase.DELAYING, objection.get());
         }
@@ -203,14 +209,16 @@ public record WitnessRecovery(Phase phase, EpochPromise proposal, long startNano
                     .setGroupId(observation.groupIds().get())
                     .build();
         }
-        return new WitnessRecovery(phase, current, startNanos).countPromises(state, observation.hellos());
+        return new WitnessRecovery(phase, current, startNanos)
+                .countPromises(state, observation.hellos(), majorityRunning);
     }
 
-    private Step countPromises(ControllerState state, List<NodeHello> hellos) {
-        if (WitnessRule.findObjection(state, hellos, this::hasPromised).isEmpty()) {
+    private Step countPromises(ControllerState state, List<NodeHello> hellos, boolean majorityRunning) {
+        if (WitnessRule.findObjection(state, hellos, majorityRunning, this::hasPromised)
+                .isEmpty()) {
             return moveTo(Phase.ASKING_MEMBERS, "");
         }
-        List<String> gatewayIds = WitnessRule.listWitnesses(state, hellos).stream()
+        List<String> gatewayIds = WitnessRule.listWitnesses(state, hellos, majorityRunning).stream()
                 .filter(hello -> !hasPromised(hello))
                 .map(NodeHello::getNodeId)
                 .toList();
@@ -262,14 +270,19 @@ public record WitnessRecovery(Phase phase, EpochPromise proposal, long startNano
             return moveTo(Phase.IDLE, "another member has a newer log");
         }
         ControllerState state = observation.logState().get();
-        Optional<String> objection = findMemberObjection(group, state, observation.statuses())
-                .or(() -> WitnessRule.findObjection(state, observation.hellos(), this::hasPromised));
+        Optional<String> objection = findMemberObjection(group, state, observation.statuses());
         if (objection.isPresent()
                 || (state.getPolicy().getRevision() >> ReplicatedState.EPOCH_SHIFT) + EPOCH_STEP
                         > proposal.getEpoch()) {
             return moveTo(Phase.IDLE, objection.orElse("the members have just changed"));
         }
-        return new Step(INITIAL, "", List.of(), createOrigin(group, state, observation));
+        long stoppedCount = listAcceptors(group, group, observation.statuses()).stream()
+                .filter(status -> status.getStoppedByPromise() && RecoveryRule.holdsGroup(status, group))
+                .count();
+        return WitnessRule.findObjection(
+                        state, observation.hellos(), stoppedCount >= RecoveryRule.getMajority(group), this::hasPromised)
+                .map(cause -> moveTo(Phase.ASKING_MEMBERS, cause))
+                .orElseGet(() -> new Step(INITIAL, "", List.of(), createOrigin(group, state, observation)));
     }
 
     /**

@@ -11,11 +11,14 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Decides whether the gateways' disks prove that a state has every acknowledged change.
+ * Decides whether the gateways prove that a state has every acknowledged change.
  *
  * <p>A change is acknowledged only once half of the voting gateways have stored it, and a change of the voters only once
  * half of the previous ones have. So if any change after a policy was acknowledged, every majority of that policy's voters
- * has a member with a later revision.
+ * has a member that has had a later revision.
+ *
+ * <p>A block-level snapshot of its disk can take that revision away unnoticed. So only a process to which a leader has granted
+ * a lease is a witness, unless a majority of the controllers is running and thereby proves its own log.
  */
 public final class WitnessRule {
     private WitnessRule() {}
@@ -30,13 +33,14 @@ public final class WitnessRule {
                 && !voter.getDeclaredStopped();
     }
 
-    /** Returns the hellos of the voters of {@code state} that have their own disks and show nothing that it lacks. */
-    static List<NodeHello> listWitnesses(ControllerState state, List<NodeHello> hellos) {
+    /** Returns the hellos of the voters of {@code state} that are witnesses and show nothing that it lacks. */
+    static List<NodeHello> listWitnesses(ControllerState state, List<NodeHello> hellos, boolean majorityRunning) {
         Policy policy = state.getPolicy();
         List<GatewayMember> voters =
                 listVoterSets(state).stream().flatMap(List::stream).toList();
         return hellos.stream()
                 .filter(hello -> hello.hasPromise()
+                        && (majorityRunning || hello.getConfirmedByLeader())
                         && isOfCluster(hello, policy)
                         && PolicyLineage.includesVersion(policy, hello.getPolicyVersion())
                         && voters.stream().anyMatch(voter -> hasOwnDisk(hello, voter)))
@@ -44,7 +48,8 @@ public final class WitnessRule {
     }
 
     /** Returns why the witnesses that pass {@code filter} do not prove {@code state} to be current; empty if they do. */
-    static Optional<String> findObjection(ControllerState state, List<NodeHello> hellos, Predicate<NodeHello> filter) {
+    static Optional<String> findObjection(
+            ControllerState state, List<NodeHello> hellos, boolean majorityRunning, Predicate<NodeHello> filter) {
         Policy policy = state.getPolicy();
         // One node suffices, because its revision was committed: some controller's disk must be old.
         for (NodeHello hello : hellos) {
@@ -53,8 +58,9 @@ public final class WitnessRule {
                         + hello.getPolicyVersion().getRevision() + ", which no log that answers has");
             }
         }
-        List<NodeHello> witnesses =
-                listWitnesses(state, hellos).stream().filter(filter).toList();
+        List<NodeHello> witnesses = listWitnesses(state, hellos, majorityRunning).stream()
+                .filter(filter)
+                .toList();
         for (List<GatewayMember> voters : listVoterSets(state)) {
             List<String> missingIds = voters.stream()
                     .filter(voter -> witnesses.stream().noneMatch(hello -> hasOwnDisk(hello, voter)))
@@ -64,8 +70,8 @@ public final class WitnessRule {
                 return Optional.of("no gateway is registered that could confirm the log");
             }
             if (2 * missingIds.size() >= voters.size()) {
-                return Optional.of("a majority of the " + voters.size()
-                        + " gateways could confirm the log from their own disks, but " + missingIds + " have not");
+                return Optional.of("a majority of the " + voters.size() + " gateways could confirm the log"
+                        + (majorityRunning ? "" : " if they had kept running") + ", but " + missingIds + " have not");
             }
         }
         return Optional.empty();

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,7 @@ class DuplicateGatewayIdTest implements PolicyLog {
                     .setSocketId(1))
             .build();
     private long fencedRevision;
+    private boolean leading = true;
 
     private void runProcess(String linkAddress, long storageId, long socketId) {
         clock.scheduleRepeating(
@@ -118,6 +120,27 @@ class DuplicateGatewayIdTest implements PolicyLog {
         assertThat(fencedRevision).as("fenced beside the original").isZero();
     }
 
+    /** The process has started from a disk that lacks its promise to a recovery, which has deposed this leader. */
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void restartedProcessConfirmsAChangeOnlyToALeaderThatCanGrantALease(boolean leadershipConfirmed) {
+        leading = leadershipConfirmed;
+        fencedRevision = REVOKING_REVISION;
+        AtomicBoolean acknowledged = new AtomicBoolean();
+        authority.awaitAcknowledgement(REVOKING_REVISION + 1, () -> acknowledged.set(true));
+
+        authority.onReport(
+                "gateway",
+                LeaseRequestMessage.newBuilder()
+                        .setIncarnation(2)
+                        .setLinkAddress("first:1")
+                        .setAppliedRevision(REVOKING_REVISION + 1)
+                        .setRenewalNanos(1)
+                        .build());
+
+        assertThat(acknowledged.get()).isEqualTo(leadershipConfirmed);
+    }
+
     @Override
     public long getTerm() {
         return 1;
@@ -140,7 +163,7 @@ class DuplicateGatewayIdTest implements PolicyLog {
 
     @Override
     public void confirmLeadership(Consumer<Boolean> callback) {
-        callback.accept(true);
+        callback.accept(leading);
     }
 
     @Override

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecoveryModel {
     static final int GATEWAY_COUNT = 3;
+    /** As {@code Budget.oldGatewayDiskCount}. */
+    static final int UNLIMITED = -1;
+
     private static final String CLUSTER_ID = "cluster";
     private static final long NEVER_JOINED_TOKEN = 1;
     private static final long STALE_TOKEN = 2;
@@ -41,6 +44,10 @@ final class RecoveryModel {
         GATEWAY_IGNORES_PROMISE,
         GATEWAY_HIDES_REVISION,
         GATEWAY_COUNTS_TWICE,
+        /** The rule of release 0.5.0. */
+        GATEWAY_TRUSTS_ITS_DISK,
+        LEADER_COUNTS_GATEWAY_WITHOUT_GRANT,
+        PROPOSER_ASKS_GATEWAYS_ONCE,
         MEMBER_FORGETS_PROMISE,
         MEMBER_RUNS_AFTER_PROMISE,
         MEMBER_TRUSTS_ITS_DISK
@@ -98,10 +105,23 @@ final class RecoveryModel {
         }
     }
 
-    /** {@code confirmedMask} has a bit for each change, in the order of {@code State.changes}, that a leader has counted. */
-    record Gateway(Version version, Promise promise, int confirmedMask) {}
+    /**
+     * {@code confirmedMask} has a bit for each change, in the order of {@code State.changes}, that a leader has counted. {@code
+     * granted}: a leader has granted the process a lease. A restart with its own disk only clears that, so safety needs no such event.
+     */
+    record Gateway(Version version, Promise promise, int confirmedMask, boolean granted) {
+        Gateway storePromise(Promise request) {
+            return EpochPromises.acceptsRequest(promise.createMessage(), request.createMessage())
+                    ? new Gateway(version, request, confirmedMask, granted)
+                    : this;
+        }
 
-    /** A proposer between the gateways' promises and the members'. {@code witnesses} are as they were when they promised. */
+        Gateway clearConfirmations() {
+            return new Gateway(version, promise, 0, granted);
+        }
+    }
+
+    /** {@code witnesses} are the gateways as they have answered the request for {@code promise}. */
     record Proposal(Promise promise, List<Gateway> witnesses) {}
 
     /** {@code log} is null for an empty disk. {@code neverJoined}: the token is still that of the reply to {@code promise}. */
@@ -154,7 +174,7 @@ final class RecoveryModel {
                             budget.changeCount() - changeCount,
                             budget.proposalCount() - proposalCount,
                             budget.oldMemberDiskCount() - memberDiskCount,
-                            budget.oldGatewayDiskCount() - gatewayDiskCount));
+                            Math.max(UNLIMITED, budget.oldGatewayDiskCount() - gatewayDiskCount)));
         }
     }
 
@@ -168,7 +188,8 @@ final class RecoveryModel {
     private static final Comparator<Gateway> GATEWAY_ORDER = Comparator.comparingInt(
                     (Gateway gateway) -> gateway.version().index)
             .thenComparingInt(gateway -> gateway.promise().getSortKey())
-            .thenComparingInt(Gateway::confirmedMask);
+            .thenComparingInt(Gateway::confirmedMask)
+            .thenComparing(Gateway::granted);
 
     private final int memberCount;
     private final int majority;
@@ -212,7 +233,7 @@ final class RecoveryModel {
                         .mapToObj(_ -> new Member(first, Promise.NONE, true, false, null))
                         .toList(),
                 IntStream.range(0, GATEWAY_COUNT)
-                        .mapToObj(_ -> new Gateway(first, Promise.NONE, 0))
+                        .mapToObj(_ -> new Gateway(first, Promise.NONE, 0, true))
                         .toList(),
                 List.of(first),
                 List.of(),
@@ -246,7 +267,7 @@ final class RecoveryModel {
         view.addAll(selectElements(state.members(), mask & ~(1 << index)));
         startMember(state, index, view, sink);
         askGateways(state, index, view, gatewayMask, sink);
-        askMembers(state, index, mask, sink);
+        askMembers(state, index, mask, gatewayMask, sink);
     }
 
     private void rollBackMember(State state, int index, BiConsumer<String, State> sink) {
@@ -262,28 +283,56 @@ final class RecoveryModel {
                 .forEach(logs::add);
         for (Version log : logs) {
             for (Promise promise : List.of(Promise.NONE, log == null ? Promise.NONE : member.promise())) {
-                sink.accept(
-                        "old disk of a member",
-                        state.replaceMembers(1 << index, _ -> new Member(log, promise, false, false, null))
-                                .spendBudget(0, 0, 1, 0));
+                State next = state.replaceMembers(1 << index, _ -> new Member(log, promise, false, false, null))
+                        .spendBudget(0, 0, 1, 0);
+                sink.accept("old disk of a member", budget.oldGatewayDiskCount() == 0 ? next : removeLostOrigins(next));
             }
         }
+    }
+
+    /**
+     * An origin whose only copy is lost has never run, and its epoch is void once gateways have lost their promises too. The
+     * model assumes that such a disk does not return (journal/witness-recovery.md).
+     */
+    private static State removeLostOrigins(State state) {
+        List<Version> origins = state.origins().stream()
+                .filter(origin -> origin.isChange
+                        || state.changes().stream().anyMatch(change -> change.includes(origin))
+                        || state.members().stream()
+                                .anyMatch(member ->
+                                        member.log() != null && member.log().includes(origin)))
+                .toList();
+        return new State(state.members(), state.gateways(), origins, state.changes(), state.budget());
     }
 
     private void updateGateway(State state, int index, BiConsumer<String, State> sink) {
         Gateway gateway = state.gateways().get(index);
         for (Version version : listVersions(state)) {
-            if (state.budget().oldGatewayDiskCount() > 0 && gateway.version().includes(version)) {
+            if (state.budget().oldGatewayDiskCount() != 0 && gateway.version().includes(version)) {
                 for (Promise promise : List.of(Promise.NONE, gateway.promise())) {
                     sink.accept(
                             "old disk of a gateway",
                             state.replaceGateways(
-                                            1 << index, _ -> new Gateway(version, promise, gateway.confirmedMask()))
+                                            1 << index,
+                                            _ -> new Gateway(version, promise, gateway.confirmedMask(), false))
                                     .spendBudget(0, 0, 0, 1));
                 }
             }
+            List<Member> running = listRunning(state, version.group);
+            if (!gateway.granted()
+                    && running.size() >= majority
+                    && version.equals(findNewestLog(running))
+                    && acceptsVersion(gateway, version)
+                    && acceptsLeader(gateway, version)) {
+                sink.accept(
+                        "a leader grants a lease",
+                        state.replaceGateways(
+                                1 << index,
+                                _ -> new Gateway(version, gateway.promise(), gateway.confirmedMask(), true)));
+            }
             // A leader that has been deposed may still send what it has committed.
             if (countsConfirmations
+                    && (gateway.granted() || defect == Defect.LEADER_COUNTS_GATEWAY_WITHOUT_GRANT)
                     && state.changes().contains(version)
                     && acceptsVersion(gateway, version)
                     && (defect == Defect.GATEWAY_IGNORES_PROMISE || acceptsLeader(gateway, version))) {
@@ -291,7 +340,9 @@ final class RecoveryModel {
                         gateway.confirmedMask() | 1 << state.changes().indexOf(version);
                 sink.accept(
                         "a gateway confirms",
-                        state.replaceGateways(1 << index, _ -> new Gateway(version, gateway.promise(), confirmedMask)));
+                        state.replaceGateways(
+                                1 << index,
+                                _ -> new Gateway(version, gateway.promise(), confirmedMask, gateway.granted())));
             }
         }
     }
@@ -305,7 +356,8 @@ final class RecoveryModel {
                         && acceptsVersion(gateway, version)) {
                     sink.accept(
                             "a gateway applies",
-                            state.replaceGateways(1 << index, _ -> new Gateway(version, gateway.promise(), 0)));
+                            state.replaceGateways(
+                                    1 << index, _ -> new Gateway(version, gateway.promise(), 0, gateway.granted())));
                 }
             }
         }
@@ -399,15 +451,12 @@ final class RecoveryModel {
             Promise promise = proposalDecisions.computeIfAbsent(
                     List.of(view, heard, ordinal, leads), _ -> decideProposal(view, log, heard, ordinal, leads));
             for (int mask = heardMask; mask > 0 && promise.epoch() > 0; mask = (mask - 1) & heardMask) {
-                UnaryOperator<Gateway> request = gateway ->
-                        EpochPromises.acceptsRequest(gateway.promise().createMessage(), promise.createMessage())
-                                ? new Gateway(gateway.version(), promise, gateway.confirmedMask())
-                                : gateway;
+                UnaryOperator<Gateway> request = gateway -> gateway.storePromise(promise);
                 Proposal proposal = new Proposal(
                         promise,
                         selectElements(state.gateways(), mask).stream()
                                 .map(request)
-                                .map(gateway -> new Gateway(gateway.version(), gateway.promise(), 0))
+                                .map(Gateway::clearConfirmations)
                                 .toList());
                 boolean promised = advanceRecovery(
                                         WitnessRecovery.Phase.ASKING_GATEWAYS,
@@ -435,7 +484,7 @@ final class RecoveryModel {
 
     /** What the witnesses showed has been checked, and could only add an objection later, so equal states forget it. */
     private Proposal createPromisedProposal(Promise promise) {
-        return new Proposal(promise, Collections.nCopies(GATEWAY_COUNT, new Gateway(first, promise, 0)));
+        return new Proposal(promise, Collections.nCopies(GATEWAY_COUNT, new Gateway(first, promise, 0, true)));
     }
 
     private Promise decideProposal(List<Member> view, Version log, List<Gateway> heard, int ordinal, boolean leads) {
@@ -448,8 +497,8 @@ final class RecoveryModel {
         return new Promise((int) next.proposal().getEpoch(), ordinal);
     }
 
-    /** The members of {@code mask} get the request. The proposer may crash before it stores the origin. */
-    private void askMembers(State state, int index, int mask, BiConsumer<String, State> sink) {
+    /** The members of {@code mask} get the request, and then any gateways. The proposer may crash before it stores the origin. */
+    private void askMembers(State state, int index, int mask, int gatewayMask, BiConsumer<String, State> sink) {
         Member self = state.members().get(index);
         Proposal proposal = self.proposal();
         if (proposal == null || self.log() == null) {
@@ -479,29 +528,46 @@ final class RecoveryModel {
                         state.origins(),
                         state.changes(),
                         state.budget()));
+        Version log = self.log();
         List<Member> replies = new ArrayList<>(List.of(members.get(index)));
         replies.addAll(selectElements(members, mask & ~(1 << index)));
-        Version log = self.log();
-        for (Version origin : originDecisions.computeIfAbsent(
-                List.of(replies, proposal), _ -> decideOrigin(replies, log, proposal))) {
-            sink.accept(
-                    "members promise, and the origin is stored",
-                    new State(
-                            replaceElements(
-                                    members,
-                                    1 << index,
-                                    member -> new Member(origin, member.promise(), false, true, null)),
-                            state.gateways(),
-                            append(state.origins(), origin),
-                            state.changes(),
-                            state.budget()));
+        List<Boolean> stopped = new ArrayList<>(List.of(self.running()));
+        selectElements(state.members(), mask & ~(1 << index)).forEach(member -> stopped.add(member.running()));
+        boolean asksAgain = defect != Defect.PROPOSER_ASKS_GATEWAYS_ONCE;
+        for (int heardMask = gatewayMask; heardMask > 0; heardMask = (heardMask - 1) & gatewayMask) {
+            List<Gateway> gateways = replaceElements(
+                    state.gateways(), asksAgain ? heardMask : 0, gateway -> gateway.storePromise(promise));
+            Proposal answers = asksAgain
+                    ? new Proposal(
+                            promise,
+                            selectElements(gateways, heardMask).stream()
+                                    .map(Gateway::clearConfirmations)
+                                    .toList())
+                    : proposal;
+            for (Version origin : originDecisions.computeIfAbsent(
+                    List.of(replies, stopped, answers), _ -> decideOrigin(replies, stopped, log, answers))) {
+                sink.accept(
+                        "members promise, and the origin is stored",
+                        new State(
+                                replaceElements(
+                                        members,
+                                        1 << index,
+                                        member -> new Member(origin, member.promise(), false, true, null)),
+                                gateways,
+                                append(state.origins(), origin),
+                                state.changes(),
+                                state.budget()));
+            }
         }
     }
 
-    private List<Version> decideOrigin(List<Member> replies, Version log, Proposal proposal) {
+    /** {@code stopped} says for each of {@code replies} whether the member was running until its promise. */
+    private List<Version> decideOrigin(List<Member> replies, List<Boolean> stopped, Version log, Proposal proposal) {
         Map<String, MemberStatus> statuses = describeMembers(replies, log.group, false);
-        statuses.replaceAll((_, status) ->
-                status.toBuilder().setStartToken(NEVER_JOINED_TOKEN).build());
+        statuses.replaceAll((id, status) -> status.toBuilder()
+                .setStartToken(NEVER_JOINED_TOKEN)
+                .setStoppedByPromise(stopped.get(Integer.parseInt(id.substring(1))))
+                .build());
         GroupOrigin origin = advanceRecovery(WitnessRecovery.Phase.ASKING_MEMBERS, proposal, statuses, log)
                 .origin();
         return origin == null
@@ -522,6 +588,7 @@ final class RecoveryModel {
                         .setNodeId("g" + index)
                         .setGateway(GatewaySpec.newBuilder().setStorageId(1))
                         .setResumed(true)
+                        .setConfirmedByLeader(gateways.get(index).granted() || defect == Defect.GATEWAY_TRUSTS_ITS_DISK)
                         .setPromise(gateways.get(index).promise().createMessage())
                         .setPolicyVersion(PolicyLineage.getVersion((defect == Defect.GATEWAY_HIDES_REVISION
                                         ? first

@@ -65,8 +65,8 @@ class RecoveryModelTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 1, 1, 1, 0", "3, 2, 1, 1, 0", "3, 1, 2, 0, 1", "5, 1, 1, 2, 0", "5, 1, 1, 0, 2"})
-    void oldDisksOfOnlyOneRoleLoseNothing(
+    @CsvSource({"3, 1, 1, 1, -1", "3, 2, 1, 1, 0", "3, 1, 2, 0, 1", "5, 1, 1, 2, 0", "5, 1, 1, 1, 1", "5, 1, 1, 0, 2"})
+    void oldDisksOfAMinorityOfTheMembersAndOfAnyGatewaysLoseNothing(
             int memberCount, int changeCount, int proposalCount, int oldMemberDiskCount, int oldGatewayDiskCount) {
         Budget budget = new Budget(changeCount, proposalCount, oldMemberDiskCount, oldGatewayDiskCount);
 
@@ -86,12 +86,14 @@ class RecoveryModelTest {
         "5, GATEWAY_IGNORES_PROMISE, 1, 1, 0, a later epoch lacks",
         "3, GATEWAY_HIDES_REVISION, 1, 1, 0, a later epoch lacks",
         "3, GATEWAY_COUNTS_TWICE, 1, 1, 0, a later epoch lacks",
+        "3, GATEWAY_TRUSTS_ITS_DISK, 1, 1, 1, a later epoch lacks",
+        "3, LEADER_COUNTS_GATEWAY_WITHOUT_GRANT, 1, 1, 1, a later epoch lacks",
+        "3, PROPOSER_ASKS_GATEWAYS_ONCE, 1, 1, 1, a later epoch lacks",
         "3, MEMBER_FORGETS_PROMISE, 2, 0, 1, two groups have one epoch",
         "3, MEMBER_RUNS_AFTER_PROMISE, 1, 0, 0, a later epoch lacks",
         "3, MEMBER_TRUSTS_ITS_DISK, 0, 1, 0, a running majority lacks",
         "5, MEMBER_TRUSTS_ITS_DISK, 0, 1, 0, a running majority lacks",
-        // The documented limits: an old disk in each role, and old disks on a majority of the members.
-        "3, NONE, 1, 1, 1, a later epoch lacks",
+        // The documented limit: old disks on a majority of the members.
         "3, NONE, 0, 2, 0, a running majority lacks"
     })
     void checkFindsEachDefectAndEachUnsafeCombination(
@@ -109,7 +111,7 @@ class RecoveryModelTest {
 
     /** Seeded walks with budgets that are too large to exhaust. Each kind of event is equally likely. */
     @ParameterizedTest
-    @CsvSource({"3, 1, 0", "3, 0, 3", "5, 2, 0", "5, 0, 3"})
+    @CsvSource({"3, 1, 0", "3, 0, 3", "3, 1, 3", "5, 2, 0", "5, 0, 3", "5, 2, 3"})
     void longRandomExecutionsLoseNothing(int memberCount, int oldMemberDiskCount, int oldGatewayDiskCount) {
         RecoveryModel model =
                 new RecoveryModel(memberCount, Defect.NONE, new Budget(4, 7, oldMemberDiskCount, oldGatewayDiskCount));
@@ -139,10 +141,13 @@ class RecoveryModelTest {
         assertThat(maxOriginCount).as("epochs of the longest history").isGreaterThan(3);
     }
 
-    /** The power fails in any state, even during a recovery. Any majority of each role returns, with its own disks. */
+    /**
+     * The members lose power in any state, even during a recovery, and return with their own disks. Any majority of them suffices
+     * beside a majority of the gateways that has kept running. Beside one that has restarted, all members are needed.
+     */
     @ParameterizedTest
     @CsvSource({"3, 1", "5, 1"})
-    void anyMajoritiesRecoverFromAnyPowerCut(int memberCount, int proposalCount) {
+    void poolRecoversFromAnyPowerCut(int memberCount, int proposalCount) {
         RecoveryModel model = new RecoveryModel(memberCount, Defect.NONE, new Budget(1, proposalCount, 0, 0));
         Set<State> restarts = new HashSet<>();
         Result result = exploreStates(model, (state, sink) -> {
@@ -151,22 +156,28 @@ class RecoveryModelTest {
         });
         assertThat(result.violation()).isEmpty();
         for (State state : result.states()) {
-            State stopped = state.replaceMembers(-1, Member::crash)
-                    .replaceGateways(-1, gateway -> new Gateway(gateway.version(), gateway.promise(), 0));
+            State stopped = state.replaceMembers(-1, Member::crash).replaceGateways(-1, Gateway::clearConfirmations);
             for (List<Member> members : listMajorities(stopped.members())) {
                 for (List<Gateway> gateways : listMajorities(stopped.gateways())) {
-                    restarts.add(
-                            new State(members, gateways, state.origins(), state.changes(), new Budget(0, 7, 0, 0)));
+                    State restart =
+                            new State(members, gateways, state.origins(), state.changes(), new Budget(0, 7, 0, 0));
+                    restarts.add(restart);
+                    restarts.add(restart.replaceGateways(
+                            -1, gateway -> new Gateway(gateway.version(), gateway.promise(), 0, false)));
                 }
             }
         }
 
-        System.out.println(memberCount + " members: " + restarts.size() + " restarts");
+        int waitingCount = 0;
         for (State restart : restarts) {
+            boolean expectedRecovery = restart.members().size() == memberCount
+                    || restart.gateways().getFirst().granted();
+            waitingCount += expectedRecovery ? 0 : 1;
             assertThat(canServeAgain(model, restart, memberCount / 2 + 1))
                     .as("recovery from %s", restart)
-                    .isTrue();
+                    .isEqualTo(expectedRecovery);
         }
+        System.out.println(memberCount + " members: " + restarts.size() + " restarts, " + waitingCount + " wait");
     }
 
     private static <T> Set<List<T>> listMajorities(List<T> nodes) {

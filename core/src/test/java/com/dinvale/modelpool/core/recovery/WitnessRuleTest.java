@@ -44,6 +44,7 @@ class WitnessRuleTest {
         return NodeHello.newBuilder()
                 .setNodeId(id)
                 .setResumed(true)
+                .setConfirmedByLeader(true)
                 .setPromise(EpochPromise.getDefaultInstance())
                 .setGateway(GatewaySpec.newBuilder().setStorageId(1))
                 .setPolicyVersion(
@@ -52,7 +53,7 @@ class WitnessRuleTest {
 
     private Optional<String> findObjection(NodeHello.Builder... hellos) {
         return WitnessRule.findObjection(
-                state.build(), Stream.of(hellos).map(NodeHello.Builder::build).toList(), _ -> true);
+                state.build(), Stream.of(hellos).map(NodeHello.Builder::build).toList(), false, _ -> true);
     }
 
     @Test
@@ -74,9 +75,9 @@ class WitnessRuleTest {
 
     /** Gateway a has confirmed revision 6 together with the absent c, and has returned with a block-level snapshot. */
     @Test
-    @ExpectedFailure(journal = "rollback-after-gateway-restart.md", message = "objection to a bare majority")
     void oneSnapshotOfAGatewayHidesNoAcknowledgedChange() {
-        assertThat(findObjection(createHello("a"), createHello("b")).isPresent())
+        assertThat(findObjection(createHello("a").setConfirmedByLeader(false), createHello("b"))
+                        .isPresent())
                 .as("objection to a bare majority")
                 .isTrue();
     }
@@ -90,7 +91,7 @@ class WitnessRuleTest {
                 .addAllPreviousGateways(createGateways("a"))
                 .setPreviousGatewaysRevision(4);
 
-        assertThat(findObjection(createHello("a")))
+        assertThat(findObjection(createHello("a").setConfirmedByLeader(false)))
                 .as("objection after a clean stop")
                 .isEmpty();
     }

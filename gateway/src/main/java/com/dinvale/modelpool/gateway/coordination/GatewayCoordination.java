@@ -347,6 +347,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                     .setClusterId(getPolicy().getSettings().getClusterId())
                     .setCaughtUp(coordinator.isCaughtUp())
                     .setResumed(coordinator.isResumed())
+                    .setConfirmedByLeader(coordinator.isConfirmedByLeader())
                     .setPromise(promise)
                     .setPolicyVersion(PolicyLineage.getVersion(
                             coordinator.getNewestPolicy().getSettings()))
