@@ -4,7 +4,9 @@
 
 After a power cut from which one of three controllers did not return, nothing was served until an operator forced a restore, and that was refused without `--accept-lost-revocations`. A crash of one controller while another was down blocked all changes in the same way. The two that run cannot tell this from an execution in which one of them has an old disk, and the absent one holds the only copy of an acknowledged change (`bugs/restart-waits-for-absent-member.md`).
 
-Every acknowledged change is also on the disks of half of the gateways, so they can tell.
+Every acknowledged change is also on half of the gateways, so they can tell. Release 0.5.0 (4161ebc6) trusted their disks for that.
+Now only their memory counts, and the power cut needs an operator again: see [the last section](#only-running-gateways-are-witnesses).
+The sections before it describe 0.5.0.
 
 ## Options
 
@@ -66,3 +68,52 @@ In the first run, gateways had a lease after about 10 s, which includes the star
 ## The supervisor
 
 `MemberSupervisor` had 738 lines and a dozen flags. It now has four states with a table of transitions. Following epochs (`EpochTracker`), planning a start (`StartPlanner`), the check of its id and the watch on its catch-up are classes of their own. The total grew, because no way to start was removed.
+
+## Only running gateways are witnesses
+
+**Problem.** Release 0.4.0 promised that an acknowledged change survives if a minority of the controllers lose their disks. With one old
+controller disk and one gateway's block-level snapshot, 0.5.0 revived a revoked key, and P4 had been narrowed to exclude that
+([bug](bugs/old-disk-and-gateway-snapshot.md)).
+
+**Why no rule keeps both that promise and the recovery after a power cut.** Take the controllers A, B and C. In one execution the power
+fails, and C stays down. In the other, A is down, B and C acknowledge a change, the power fails, C stays down, and B and every gateway
+with the change return with snapshots from before it. The nodes that run have the same disks and get the same messages in both. A clean
+stop changes nothing: its record is in the snapshot too. So a rule that starts in the first execution loses the change in the second.
+
+| Option | Survives one old controller disk with | Starts after a power cut without one controller |
+|---|---|---|
+| A majority of the gateways' disks (0.5.0) | No snapshot of a gateway | With a majority of the gateways |
+| Two disks of every half, as for leases | One snapshot; none in a pool of up to two | With all gateways of up to four, so not without a zone |
+| The workers' disks too | Anything, while one worker has the change. They store it up to 3 s after the acknowledgement | Only if absent workers are ignored |
+| A pair of members, chosen at a clean stop, that every start needs | Anything | Only after a clean stop, and only if the absent one is the third |
+| A majority of the gateway processes (**chosen**) | Anything | No |
+
+The second and third are weaker than the promise. The last lets the operator decide: a third controller with an empty disk ends the wait.
+
+**The rules, and what each costs.** Each of the first three is a defect of the model when it is left out, and the check finds a lost change for each.
+
+| Rule | Cost in availability |
+|---|---|
+| A witness has had a lease from a leader in this process | Of the model's restarts, 1,026 of 4,214 with three members and 7,503 of 23,496 with five now wait. They are exactly those in which a member is absent and the gateways have restarted. A gateway of 0.5.0 is no witness |
+| The gateways answer again after the members have stopped. Otherwise one could restart without its promise, and join the earlier leader | One more call of the gateways, which dial every few tenths of a second. The members stay stopped for up to 10 s if they vanish then |
+| A leader counts a gateway's confirmation only after it has granted that process a lease. Otherwise a deposed leader could count one that has lost its promise | One round trip among the controllers after a gateway connects |
+| Restarted gateways do count if a majority of the members was running until its promise, and so proves its own log | None. Without it, gateways that refuse a leader because of an abandoned promise could never get a lease |
+| A forced restore counts no restarted gateway as proof, as in 0.4.0 | After a power cut, it needs `--accept-lost-revocations` |
+
+| Members | Changes | Proposals | Old controller disks | Old gateway disks | States | Violations |
+|---|---|---|---|---|---|---|
+| 3 | 1 | 1 | 1 | any number | 1,114,204 | none |
+| 3 | 2 | 1 | 1 | 0 | 158,194 | none |
+| 3 | 1 | 2 | 0 | 1 | 99,114 | none |
+| 5 | 1 | 1 | 2 | 0 | 282,777 | none |
+| 5 | 1 | 1 | 1 | 1 | 940,622, in one run outside the tests | none |
+| 5 | 1 | 1 | 0 | 2 | 154,402 | none |
+
+**What the check found, and what it now assumes.** The first run failed after 191,385 states. A proposer stores the new epoch, and loses its disk
+before any other member has read it. A gateway loses its promise to a snapshot, the other one that has promised is absent, and all members
+restart the old epoch, which acknowledges a change. That is harmless while the lost disk stays lost, so the model now discards such an epoch. If that
+same disk were brought back later, its epoch would supersede the change. Closing that needs members that never restart an epoch while one of them has
+a later promise, and a recovery that takes the answers of all members as its proof. It was not built.
+
+A gateway that is removed by force although it keeps running is a false witness, like a clone of a running one. Both are outside
+[the assumptions](../docs/approval.md#assumptions) of those procedures.

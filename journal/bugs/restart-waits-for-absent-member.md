@@ -1,6 +1,6 @@
 # A controller that restarted while another was absent waited indefinitely
 
-**Status: fixed.** Known from the design of the recovery (`../controller-recovery.md`).
+**Status: fixed while the gateways keep running.** Known from the design of the recovery (`../controller-recovery.md`).
 
 **Symptom.** One of three controllers was down, and a second restarted; or all restarted while `--peers` listed one that was gone. No change was possible until the absent one returned or an operator acted. If the gateways had restarted too, nothing was served.
 
@@ -12,6 +12,9 @@
 
 **Second fix.** A majority of the gateways shows that it has nothing newer, and promises to refuse the old epoch (`../witness-recovery.md`). Changes of members wait for the gateways.
 
-**Limit.** Without a majority of the gateways on their own disks, only the first fix applies.
+**No fix is possible once the gateways have restarted too,** as after a power cut or a clean stop of the whole pool. Release 0.5.0 trusted their
+disks after a power cut, which [lost a change](old-disk-and-gateway-snapshot.md). Doing so after a clean stop would lose it with a single gateway's snapshot.
+[The design](../witness-recovery.md#only-running-gateways-are-witnesses) has the proof, and the model's defect `GATEWAY_TRUSTS_ITS_DISK` the execution.
+`WitnessRuleTest.gatewaysThatHaveStoppedCleanlyRemainWitnesses` is expected to fail.
 
 **Tests.** `WitnessRecoveryTest`, `RecoveryModelTest`, `ControllerRandomFaultsTest`; for clean stops, `StopReportsTest` and `DiskFailureTest`.

@@ -19,6 +19,15 @@ The refusal names the branch that would continue and the holders of the other. I
 
 **Cost.** Every forced restore takes at least 7 s, so a partition of most gateways in that time now makes it answer 503. It needs `--accept-lost-revocations` also if the change that only a worker holds was never acknowledged or revoked nothing. A gateway whose changes a restore has dropped gets the new policy only from the leader.
 
-**Limit.** A node that does not dial the restoring controller in those 7 s is [not noticed](rollback-after-gateway-restart.md). The gateway with the copy's disk [still stops the pool](gateway-from-copy-stops-pool.md).
+**A node that missed the poll.** A model-run check of durability paused the later gateway during the restore. The restore succeeded, and superseded
+that gateway's revision when it resumed. No poll can wait for a node that no policy lists. But a restore that continues the log of a running majority has every
+commit, unless that log was old. So its lineage segment is now `provisional`, and supersedes nothing: a node with a revision outside it stops the leader and
+the gateways for as long as it calls. `--accept-lost-revocations` supersedes as before.
 
-**Tests.** `PolicyCollectorTest`; `ForcedRestoreTest.changeThatOnlyAWorkerHoldsIsNotDroppedSilently`, `revisionThatTheRestoreAssignsHidesNoChangeOfAWorker` and `restoredCopyReplacesNoLaterRevocationOfTheLog`; `GatewayCoordinatorTest.gatewayWithARestoredPolicyIgnoresAPeerWhoseChangeThatLacks`.
+Making every restore provisional was rejected. After a restore from running gateways, one that was cut off with the old leader normally holds commits that
+were never acknowledged, and its return would stop the pool.
+
+**Limit.** The old policy is served until the late node connects, and for good if it never does. A node from a copy of the cluster with a lower epoch than such a
+restore stops the pool too, until its directory is emptied. A controller of 0.5.0 ignores the flag.
+
+**Tests.** `RollbackDetectorTest.gatewayThatMissedAForcedRestoreRevealsTheChangeThatItDropped`, `RollbackTest.workerThatMissedAForcedRestoreStopsTheLeader`; `PolicyCollectorTest`; `ForcedRestoreTest.changeThatOnlyAWorkerHoldsIsNotDroppedSilently`, `revisionThatTheRestoreAssignsHidesNoChangeOfAWorker` and `restoredCopyReplacesNoLaterRevocationOfTheLog`; `GatewayCoordinatorTest.gatewayWithARestoredPolicyIgnoresAPeerWhoseChangeThatLacks`.

@@ -8,6 +8,14 @@ A hash of each policy was rejected, because it cannot show that an earlier polic
 
 **Cost.** Up to 3 KB in each policy update. A gateway without a leader, all of whose known peers were replaced, cannot catch up.
 
-**Limit.** A worker without a leader still takes the policy of a gateway whose controllers run on a copied directory. The leader then refuses that worker until it restarts.
+**Workers.** A worker without a leader took the policy of a gateway whose controllers ran on a copied directory, and unloaded a model. A relayed excerpt
+now has the whole lineage, which the worker checks. That alone did not fix the case of a model-run check of durability: the original was down, so the copy's history
+did continue the worker's, like that of a controller that has moved. The cause was that the copy knew the workers' addresses. A leader now forgets the workers
+that have not connected if it accepts its history without any gateway that has kept it, which every copy must do. So does a forced restore that no gateway has dialed.
 
-**Tests.** `PolicyLineageTest`, `GatewayCoordinatorTest`, `PolicyExcerptTest`, `RollbackTest`.
+Recognizing the copied directory by its inode was rejected. It misses a block-level copy, and a member that was restored from files would, as a later leader,
+take every worker from the gateways for a moment.
+
+That costs one relay. If the controllers restart and no gateway has its disk, a worker that reaches no controller gets neither requests nor the policy until it does.
+
+**Tests.** `PolicyLineageTest`, `GatewayCoordinatorTest`, `PolicyExcerptTest`, `RollbackDetectorTest.historyThatNoGatewayHasKeptMayBeOfACopy`, `ForcedRestoreTest.logThatNoGatewayHasDialledLosesItsWorkers`, `RollbackTest`.

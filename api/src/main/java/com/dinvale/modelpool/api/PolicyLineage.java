@@ -3,6 +3,7 @@ package com.dinvale.modelpool.api;
 import com.dinvale.modelpool.api.proto.LineageSegment;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyVersion;
+import java.util.stream.Stream;
 
 /**
  * The identity of a policy's history. A revision number alone is none: controllers with old disks, and a copy of a
@@ -62,11 +63,13 @@ public final class PolicyLineage {
 
     /**
      * Returns whether {@code version}, of the same cluster, is {@code policy}, is one of its predecessors, or was superseded
-     * by a forced restore among them.
+     * by a forced restore among them that is not provisional.
      */
     public static boolean includesVersion(Policy policy, PolicyVersion version) {
         return version.getRevision() <= policy.getRevision()
-                && (!version.hasSegmentId() || hasAncestor(policy, version) || hasRestoreAfter(policy, version));
+                && (!version.hasSegmentId()
+                        || hasAncestor(policy, version)
+                        || streamRestoresAfter(policy, version).anyMatch(segment -> !segment.getProvisional()));
     }
 
     /** Returns whether {@code version} is {@code policy} or one of its predecessors, so that none of its changes is lost. */
@@ -84,14 +87,15 @@ public final class PolicyLineage {
         return !version.hasSegmentId() || policy.getLineageCount() == MAX_SEGMENTS;
     }
 
-    /** Returns whether a forced restore in the history of {@code policy} has superseded {@code version} without its changes. */
+    /** Returns whether a forced restore in the history of {@code policy} has left out the changes of {@code version}. */
     public static boolean hasDroppedVersion(Policy policy, PolicyVersion version) {
-        return !hasAncestor(policy, version) && hasRestoreAfter(policy, version);
+        return !hasAncestor(policy, version)
+                && streamRestoresAfter(policy, version).findAny().isPresent();
     }
 
-    private static boolean hasRestoreAfter(Policy policy, PolicyVersion version) {
+    private static Stream<LineageSegment> streamRestoresAfter(Policy policy, PolicyVersion version) {
         return policy.getLineageList().stream()
-                .anyMatch(segment -> segment.getForced() && segment.getFirstRevision() > version.getRevision());
+                .filter(segment -> segment.getForced() && segment.getFirstRevision() > version.getRevision());
     }
 
     /** Returns the version that {@code policy} had at the earlier {@code revision}. */

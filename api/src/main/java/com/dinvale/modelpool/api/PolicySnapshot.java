@@ -504,14 +504,27 @@ public final class PolicySnapshot {
         return excerpt.setPolicy(part).build();
     }
 
+    /** As {@link #createExcerpt}, from a gateway. Unlike a leader, that has not checked the worker's version, so the worker does. */
+    public PolicyExcerpt createRelayedExcerpt(Collection<String> modelNames) {
+        PolicyExcerpt.Builder excerpt = createExcerpt(modelNames).toBuilder().setHasWholeLineage(true);
+        excerpt.getPolicyBuilder().clearLineage().addAllLineage(settings.getLineageList());
+        return excerpt.build();
+    }
+
+    /** Returns false if the lineage of {@code excerpt} shows that it is of another history than this snapshot. */
+    private boolean isContinuedBy(PolicyExcerpt excerpt) {
+        return !excerpt.getHasWholeLineage()
+                || PolicyLineage.includesVersion(excerpt.getPolicy(), PolicyLineage.getVersion(settings));
+    }
+
     /**
-     * Returns the snapshot of {@code excerpt}. Returns this snapshot if the excerpt is older, belongs to another cluster,
+     * Returns the snapshot of {@code excerpt}. Returns this snapshot if the excerpt is older, belongs to another cluster or history,
      * is a difference from another revision, or is complete and does not name each of {@code requiredModels}, whose approval
      * would then be unknown. Other models than those stay only until the next revision, which does not update them.
      */
     public PolicySnapshot applyExcerpt(PolicyExcerpt excerpt, Set<String> requiredModels) {
         Policy next = excerpt.getPolicy();
-        if (next.getRevision() < getRevision() || isForeign(next)) {
+        if (next.getRevision() < getRevision() || isForeign(next) || !isContinuedBy(excerpt)) {
             return this;
         }
         MessageTable<ModelPolicy> nextModels;

@@ -24,9 +24,10 @@ import org.slf4j.LoggerFactory;
  * history lacks. That leader must stop, or it would bring back revoked digests. Lives for one term, and is confined to the
  * event loop.
  *
- * <p>A registered gateway proves a rollback, unless its epoch is late enough to be that of a restored copy of the cluster.
- * Any other node may come from such a copy too. These stop the leader only while they keep dialing, and either no majority
- * of the gateways has confirmed the history, or a leader of this history created their revision.
+ * <p>A registered gateway proves a rollback, unless it has another directory than the registered one, with an epoch that is late
+ * enough to be that of a restored copy of the cluster. Any other node may come from such a copy too. These stop the leader only
+ * while they keep dialing, and either no majority of the gateways has confirmed the history, or a leader of this history created
+ * their revision, or a provisional restore has dropped it.
  *
  * <p>No gateway gets a session until the history is verified, because those with a lost change may be absent. A majority of
  * the controllers that has kept running verifies it. So does a majority of the gateways that have kept their state, which
@@ -39,6 +40,7 @@ final class RollbackDetector {
 
     private final LeaderContext context;
     private final Runnable rollbackHandler;
+    private final Runnable missingWitnessHandler;
     private final Set<String> confirmedIds = new HashSet<>();
     /** Those of {@link #confirmedIds} that cannot have forgotten a change. */
     private final Set<String> statefulIds = new HashSet<>();
@@ -56,7 +58,9 @@ final class RollbackDetector {
     private String suspectedCause = "";
     private Scheduler.Timer suspicionTimer = () -> {};
 
-    RollbackDetector(LeaderContext context, Runnable rollbackHandler) {
+    /** {@code missingWitnessHandler} runs before a history is accepted of which no gateway has kept any part. */
+    RollbackDetector(LeaderContext context, Runnable rollbackHandler, Runnable missingWitnessHandler) {
+        this.missingWitnessHandler = missingWitnessHandler;
         this.context = context;
         this.rollbackHandler = rollbackHandler;
         Policy policy = context.getPolicy().getSettings();
@@ -100,6 +104,9 @@ final class RollbackDetector {
                         .map(GatewayMember::getId)
                         .filter(id -> !statefulIds.contains(id))
                         .forEach(dependentIds::add);
+            }
+            if (statefulIds.isEmpty()) {
+                missingWitnessHandler.run();
             }
             markVerified();
         }
@@ -201,25 +208,33 @@ final class RollbackDetector {
     }
 
     private void recordRollback(NodeHello hello, PolicyVersion version, Policy policy) {
-        String description = describeRollback(hello.getNodeId(), version.getRevision(), policy.getRevision());
-        boolean registered = hello.hasGateway()
-                && policy.getGatewaysList().stream()
-                        .anyMatch(member -> member.getId().equals(hello.getNodeId())
-                                && member.getLinkAddress()
-                                        .equals(hello.getGateway().getLinkAddress()));
-        if (registered) {
+        boolean dropped = PolicyLineage.hasDroppedVersion(policy, version);
+        String description = dropped
+                ? describeDroppedRevision(hello.getNodeId(), version.getRevision())
+                : describeRollback(hello.getNodeId(), version.getRevision(), policy.getRevision());
+        Optional<GatewayMember> registration = policy.getGatewaysList().stream()
+                .filter(member -> hello.hasGateway()
+                        && member.getId().equals(hello.getNodeId())
+                        && member.getLinkAddress().equals(hello.getGateway().getLinkAddress()))
+                .findAny();
+        if (registration.isPresent()) {
             confirmedIds.remove(hello.getNodeId());
             statefulIds.remove(hello.getNodeId());
         }
         // A restore skips an epoch. If that epoch is this cluster's own, half of the gateways will show it.
         boolean possibleCopy = version.getRevision() >> ReplicatedState.EPOCH_SHIFT
                 > (policy.getRevision() >> ReplicatedState.EPOCH_SHIFT) + 1;
-        if (registered && !possibleCopy) {
+        boolean proven = dropped || PolicyLineage.hasSegmentOf(policy, version);
+        if (registration.isPresent()
+                && !dropped
+                && (!possibleCopy
+                        || registration.get().getStorageId()
+                                == hello.getGateway().getStorageId())) {
             cause = description;
             verdict.complete(null);
-        } else if (suspectedCause.isEmpty() || !suspicionProven || PolicyLineage.hasSegmentOf(policy, version)) {
+        } else if (suspectedCause.isEmpty() || !suspicionProven || proven) {
             suspectedCause = description;
-            suspicionProven = PolicyLineage.hasSegmentOf(policy, version);
+            suspicionProven = proven;
             suspicionTimer.cancel();
             suspicionTimer = context.getScheduler()
                     .schedule(SESSIONS.policyCollectionTimeout().toNanos(), () -> suspectedCause = "");
@@ -231,6 +246,13 @@ final class RollbackDetector {
             rollbackHandler.run();
             firstCheck.complete(null);
         }
+    }
+
+    private static String describeDroppedRevision(String nodeId, long revision) {
+        return "the controllers have lost changes: " + nodeId + " has revision " + revision
+                + ", which a forced restore has dropped in its absence, and which may have revoked a digest, key or token."
+                + " To keep the present policy, restart the node with an empty --data-dir, and repeat those revocations."
+                + " To continue with the node's policy instead, run: modelpool snapshot restore --force";
     }
 
     private static String describeRollback(String nodeId, long nodeRevision, long logRevision) {

@@ -55,7 +55,9 @@ final class SessionRegistry {
         clock = new PauseAwareClock(
                 context.getScheduler()::getNanos, SESSIONS.tickPeriod().toNanos());
         rollbackDetector = new RollbackDetector(
-                context, () -> List.copyOf(sessions.values()).forEach(NodeConnection::close));
+                context,
+                () -> List.copyOf(sessions.values()).forEach(NodeConnection::close),
+                () -> notifyServices(LeaderService::onHistoryAssumed));
         rollbackDetector.awaitVerification().thenRun(() -> {
             List<NodeConnection> connections = List.copyOf(waitingGateways);
             waitingGateways.clear();

@@ -21,12 +21,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RollbackDetectorTest {
     private static final long SECOND = 1_000_000_000;
+    private static final long COPIED_STORAGE_ID = 2;
     private static final GatewayMember MEMBER = GatewayMember.newBuilder()
             .setId("registered")
             .setLinkAddress("registered:1")
             .build();
 
     private final VirtualScheduler clock = new VirtualScheduler();
+    private boolean witnessMissing;
 
     private RollbackDetector createDetector(Policy.Builder policy) {
         PolicySnapshot snapshot = new PolicySnapshot(policy.setRevision(5).build());
@@ -39,7 +41,7 @@ class RollbackDetectorTest {
                     case "readLinearizable" -> CompletableFuture.completedFuture(snapshot);
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
-        return new RollbackDetector((LeaderContext) context, () -> {});
+        return new RollbackDetector((LeaderContext) context, () -> {}, () -> witnessMissing = true);
     }
 
     private static void sendHello(RollbackDetector detector, String gatewayId, long revision) {
@@ -156,7 +158,7 @@ class RollbackDetectorTest {
         RollbackDetector detector = createDetector(createPolicy("a", "b", "c"));
         Stream.of("a", "b", "c").forEach(id -> sendHello(detector, id, 5));
 
-        sendRegisteredHello(detector, "c", 2L << 40);
+        sendRegisteredHello(detector, "c", 2L << 40, COPIED_STORAGE_ID);
 
         assertThat(detector.getCause()).isEmpty();
     }
@@ -166,7 +168,7 @@ class RollbackDetectorTest {
         RollbackDetector detector = createDetector(createPolicy("a", "b", "c"));
         Stream.of("a", "b", "c").forEach(id -> sendHello(detector, id, 5));
 
-        Stream.of("b", "c").forEach(id -> sendRegisteredHello(detector, id, 2L << 40));
+        Stream.of("b", "c").forEach(id -> sendRegisteredHello(detector, id, 2L << 40, COPIED_STORAGE_ID));
 
         assertThat(detector.getCause()).contains("have lost changes");
     }
@@ -183,34 +185,42 @@ class RollbackDetectorTest {
     }
 
     private static void sendRegisteredHello(RollbackDetector detector, String gatewayId, long revision) {
+        sendRegisteredHello(detector, gatewayId, revision, 0);
+    }
+
+    private static void sendRegisteredHello(
+            RollbackDetector detector, String gatewayId, long revision, long storageId) {
         detector.recordHello(
                 NodeHello.newBuilder()
                         .setNodeId(gatewayId)
-                        .setGateway(GatewaySpec.newBuilder().setLinkAddress(gatewayId + ":1"))
+                        .setGateway(GatewaySpec.newBuilder()
+                                .setLinkAddress(gatewayId + ":1")
+                                .setStorageId(storageId))
                         .build(),
                 PolicyVersion.newBuilder().setRevision(revision).setSegmentId(7).build());
     }
 
-    @Test
-    @ExpectedFailure(
-            journal = "restore-ignores-newer-gateways.md",
-            message = "cause after a late holder of a dropped change")
-    void gatewayThatMissedAForcedRestoreRevealsTheChangeThatItDropped() {
-        Policy.Builder policy = PolicyLineage.extendLineage(createPolicy("a").setRevision(1), 7, false);
-        RollbackDetector detector =
-                createDetector(PolicyLineage.extendLineage(PolicyLineage.skipToRevision(policy, 5), 8, true));
+    /** The late gateway's revision is of the leader with segment 7, which the restored history may know or not. */
+    @ParameterizedTest
+    @CsvSource({"7, true", "6, true", "7, false"})
+    void gatewayThatMissedAForcedRestoreRevealsTheChangeThatItDropped(long knownSegmentId, boolean provisional) {
+        Policy.Builder policy = PolicyLineage.extendLineage(createPolicy("a").setRevision(1), knownSegmentId, false);
+        PolicyLineage.extendLineage(PolicyLineage.skipToRevision(policy, 5), 8, true)
+                .getLineageBuilderList()
+                .getLast()
+                .setProvisional(provisional);
+        RollbackDetector detector = createDetector(policy);
         sendHello(detector, "a", 5);
 
         sendRegisteredHello(detector, "late", 3);
 
-        assertThat(detector.getCause())
-                .as("cause after a late holder of a dropped change")
-                .isNotEmpty();
+        assertThat(detector.getCause().contains("a forced restore has dropped")).isEqualTo(provisional);
+        clock.advanceBy(8 * SECOND);
+        assertThat(detector.getCause()).as("cause once that gateway is gone").isEmpty();
     }
 
     /** The later epoch has removed a and b by force, and c shows it to the old controllers. */
     @Test
-    @ExpectedFailure(journal = "gateway-from-copy-stops-pool.md", message = "cause after a real recovery")
     void removedGatewaysOverruleNoGatewayOfARealRecovery() {
         RollbackDetector detector = createDetector(createPolicy("a", "b", "c"));
         Stream.of("a", "b").forEach(id -> sendHello(detector, id, 5));
@@ -238,6 +248,18 @@ class RollbackDetectorTest {
         assertThat(detector.awaitVerification())
                 .as("verification by a renamed gateway")
                 .isDone();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true"})
+    void historyThatNoGatewayHasKeptMayBeOfACopy(boolean resumed, boolean expectedMissing) {
+        RollbackDetector detector = createDetector(createPolicy("a"));
+
+        sendHello(detector, "a", resumed ? 5 : 0, resumed);
+        clock.advanceBy(3 * SECOND);
+
+        assertThat(detector.awaitVerification()).isDone();
+        assertThat(witnessMissing).isEqualTo(expectedMissing);
     }
 
     @Test

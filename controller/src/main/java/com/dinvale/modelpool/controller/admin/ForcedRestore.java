@@ -84,6 +84,11 @@ record ForcedRestore(
                 && !gateways.policies().contains(policy);
         ControllerState.Builder next =
                 (possibleCopy ? clearGatewayAddresses(selected) : selected).toMessage().toBuilder();
+        if (gateways.listPolicies(policy.getClusterId()).isEmpty()) {
+            // The log may be from a copied directory, whose gateways must not relay its policy to the original's
+            // workers.
+            next.clearWorkers();
+        }
         PolicyLineage.skipRevisionsAfter(next.getPolicyBuilder(), policy.getRevision());
         return new Selection(ReplicatedState.parseState(next.build()), revoking, warnings);
     }

@@ -62,6 +62,7 @@ public final class RestoreRoute {
         GroupOrigin origin = operations.forceEpoch(
                 minimumEpoch,
                 answeringIds,
+                restore.acceptLostRevocations(),
                 (surviving, majorityRunning) -> selection
                         .updateAndGet(_ -> restore.selectState(surviving, majorityRunning))
                         .state(),

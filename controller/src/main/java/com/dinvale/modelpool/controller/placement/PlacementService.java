@@ -142,6 +142,11 @@ public final class PlacementService implements LeaderService {
     }
 
     @Override
+    public void onHistoryAssumed() {
+        core.removeAbsentWorkers();
+    }
+
+    @Override
     public void onSessionClosed(NodeSession session) {
         if (sessionsById.remove(session.getHello().getNodeId(), session)) {
             schemaVersionsByGateway.remove(session.getHello().getNodeId());

@@ -107,9 +107,14 @@ public final class EpochOperations {
      * Begins an epoch whose members are the controllers that answer and can use their disks.
      *
      * @param expectedIds controllers that have just answered; one late answer does not exclude them
+     * @param acceptsLoss whether the operator has accepted the loss of changes that the new epoch lacks
      */
     public GroupOrigin forceEpoch(
-            long minimumEpoch, Set<String> expectedIds, StateSelector selector, HistoryEntry entry) {
+            long minimumEpoch,
+            Set<String> expectedIds,
+            boolean acceptsLoss,
+            StateSelector selector,
+            HistoryEntry entry) {
         return awaitEpoch(supervisor.runExclusively(() -> {
             Map<String, MemberStatus> before = pollUntil(
                     RAFT.callTimeout(),
@@ -121,7 +126,12 @@ public final class EpochOperations {
             Function<Map<String, MemberStatus>, GroupOrigin> originFactory = statuses -> {
                 ReplicatedState surviving = readState(findNewestLog(statuses));
                 return createForcedOrigin(
-                        statuses, surviving, selector.selectState(surviving, majorityRunning), minimumEpoch, entry);
+                        statuses,
+                        surviving,
+                        selector.selectState(surviving, majorityRunning),
+                        minimumEpoch,
+                        majorityRunning && !acceptsLoss,
+                        entry);
             };
             // A refusal must leave the members running.
             GroupOrigin _ = originFactory.apply(before);
@@ -160,6 +170,7 @@ public final class EpochOperations {
             @Nullable ReplicatedState surviving,
             ReplicatedState state,
             long minimumEpoch,
+            boolean provisional,
             HistoryEntry entry) {
         Policy policy = state.policy().getSettings();
         Stream<Long> promisedEpochs = Stream.concat(
@@ -174,6 +185,8 @@ public final class EpochOperations {
         // Skips one epoch, which an unreachable member may have begun through a change of members.
         long epoch = Math.max(minimumEpoch, lastEpoch + 2);
         MemberStatus newest = findNewestLog(statuses);
+        ControllerState.Builder next = state.moveToEpoch(epoch, entry).toBuilder();
+        next.getPolicyBuilder().getLineageBuilderList().getLast().setProvisional(provisional);
         return GroupOrigin.newBuilder()
                 .setGroup(createGroup(epoch, selectUsableMembers(getMembers(), statuses)))
                 .addAllReplacedGroupIds(statuses.values().stream()
@@ -181,8 +194,7 @@ public final class EpochOperations {
                         .map(status -> status.getGroup().getGroupId())
                         .distinct()
                         .toList())
-                .setState(state.moveToEpoch(epoch, entry).toBuilder()
-                        .setLogId(
+                .setState(next.setLogId(
                                 surviving == null
                                         ? UUID.randomUUID().toString()
                                         : OriginRule.getLogId(surviving.message()))

@@ -16,6 +16,9 @@ public interface LeaderService {
     /** A running gateway gets no session yet, because the history is not verified. */
     default void onGatewayDeferred(NodeHello hello) {}
 
+    /** The history is about to be accepted although no gateway knows it, so these controllers may be a copy of a cluster. */
+    default void onHistoryAssumed() {}
+
     /** Receives every message after the hello, heartbeats included. */
     default void onMessage(NodeSession session, NodeMessage message) {}
 

@@ -103,6 +103,20 @@ class ForcedRestoreTest {
                 .containsExactly(GatewayMember.newBuilder().setId("gateway").build());
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 1", "false, 0"})
+    void logThatNoGatewayHasDialledLosesItsWorkers(boolean hasGateway, int expectedCount) {
+        StateCommand.Builder command = StateCommand.newBuilder();
+        command.getWorkerChangesBuilder().addAddedBuilder().setWorkerId("worker");
+
+        ReplicatedState restored = new ForcedRestore(
+                        null, hasGateway ? pollGateway(newest) : NO_GATEWAYS, false, false, true)
+                .selectState(newest.applyCommand(command.build()), false)
+                .state();
+
+        assertThat(restored.message().getWorkersCount()).isEqualTo(expectedCount);
+    }
+
     @Test
     void gatewaysPolicyReplacesAReusedRevisionUnlessThatWasFenced() {
         GatewayPoll poll = pollGateway(beginSegment(approveOnly(backup, "lost"), 1));

@@ -90,6 +90,11 @@ public final class LeaderCore implements AutoCloseable {
                 scheduler.schedule(LOST_WORKER_RETENTION_NANOS, registry::removeAbsentWorkers));
     }
 
+    /** Removes the workers of earlier terms that have not connected in this one, so that no gateway dials them. */
+    public void removeAbsentWorkers() {
+        registry.removeAbsentWorkers();
+    }
+
     public Planner getPlanner() {
         return planner;
     }

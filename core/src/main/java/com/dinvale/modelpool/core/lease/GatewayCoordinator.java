@@ -347,6 +347,25 @@ public final class GatewayCoordinator {
                         && !PolicyLineage.hasDroppedVersion(getPolicy().getSettings(), Peer.getVersion(message)));
     }
 
+    /**
+     * Returns the reply to a {@code message} that {@link #admitPeer} has refused, or null. Gateways that were removed by force can
+     * get leases from controllers with an old log. The reply has the policy that has removed them, which ends those leases and
+     * shows the rollback to those controllers. It confirms nothing.
+     */
+    public @Nullable PeerMessage createRemovalNotice(PeerMessage message) {
+        Policy settings = getPolicy().getSettings();
+        if (!message.getHasLease()
+                || message.getAppliedRevision() >= Math.min(fencedRevision, settings.getRevision())
+                || !message.getClusterId().equals(settings.getClusterId())
+                || !PolicyLineage.hasAncestor(settings, Peer.getVersion(message))
+                || !lease.isValid(clock.getNanos())) {
+            return null;
+        }
+        return addIdentity(PeerMessage.newBuilder())
+                .setPolicyUpdate(getPolicy().createUpdate(PolicySnapshot.NONE))
+                .build();
+    }
+
     public void onPeerMessage(PeerMessage message) {
         if (!admitPeer(message)) {
             return;
@@ -574,27 +593,32 @@ public final class GatewayCoordinator {
         }
     }
 
-    private void sendToPeer(Peer peer, PeerMessage.Builder message) {
-        long nowNanos = clock.getNanos();
+    /** Adds the identity of this process, and the version of its policy. */
+    private PeerMessage.Builder addIdentity(PeerMessage.Builder message) {
         if (policy.getAppliedVersion().hasSegmentId()) {
             message.setSegmentId(policy.getAppliedVersion().getSegmentId());
         }
+        return message.setGatewayId(self.getId())
+                .setClusterId(policy.getAppliedVersion().getClusterId())
+                .setLinkAddress(self.getLinkAddress())
+                .setStorageId(self.getStorageId())
+                .setSocketId(self.getSocketId())
+                .setIncarnation(incarnation)
+                .setAppliedRevision(getPolicy().getRevision());
+    }
+
+    private void sendToPeer(Peer peer, PeerMessage.Builder message) {
+        long nowNanos = clock.getNanos();
         quiet &= !quotas.needsAllPeers(nowNanos);
         peer.toldQuiet = quiet;
         host.sendToPeer(
                 peer.id,
-                message.setGatewayId(self.getId())
-                        .setClusterId(policy.getAppliedVersion().getClusterId())
-                        .setLinkAddress(self.getLinkAddress())
-                        .setStorageId(self.getStorageId())
-                        .setSocketId(self.getSocketId())
+                addIdentity(message)
                         .setResumed(policy.isResumable())
-                        .setIncarnation(incarnation)
                         .setSequence(++sequence)
                         .setClockNanos(nowNanos)
                         .setEchoIncarnation(peer.latest.getIncarnation())
                         .setEchoNanos(peer.latest.getClockNanos())
-                        .setAppliedRevision(getPolicy().getRevision())
                         .setFencedRevision(fencedRevision)
                         .setCaughtUp(lease.isCaughtUp())
                         .setHasLease(lease.isValid(nowNanos))

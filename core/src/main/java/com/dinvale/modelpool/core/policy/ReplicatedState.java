@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.RevokedIds;
+import com.dinvale.modelpool.api.UnknownFields;
 import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.CommandPart;
 import com.dinvale.modelpool.api.proto.ControllerState;
@@ -161,6 +162,8 @@ public record ReplicatedState(
     /** Returns whether {@code command}, as an entry of {@code entryTerm}, takes effect in this state. */
     public boolean acceptsCommand(StateCommand command, long entryTerm) {
         checkFormat(command.getFormatVersion());
+        UnknownFields.checkInstruction(command);
+        UnknownFields.checkInstruction(command.getPolicyUpdate());
         return !message.hasSuccessor()
                 && (command.getTerm() == 0 || command.getTerm() == entryTerm)
                 && (!command.hasPolicyUpdate() || command.getPolicyUpdate().getBaseRevision() == policy.getRevision());
@@ -232,9 +235,33 @@ public record ReplicatedState(
                 revokedDigests.size() > 2 * MAX_REVOCATIONS ? indexDigests(next.getRevocationsList()) : revokedDigests);
     }
 
-    /** Gives the models that {@code command} changes their rollout records. It must precede every commit. */
+    /**
+     * Gives the models that {@code command} changes their rollout records, and them and the tenants the fields that a later release
+     * has stored. It must precede every commit.
+     */
     public StateCommand.Builder completeCommand(StateCommand.Builder command) {
-        return RolloutCommands.completeCommand(command, migratedPolicy);
+        StateCommand.Builder completed = RolloutCommands.completeCommand(command, migratedPolicy);
+        if (completed.hasPolicyUpdate()) {
+            copyUnknownFields(completed.getPolicyUpdateBuilder().getPolicyBuilder());
+        }
+        return completed;
+    }
+
+    private void copyUnknownFields(Policy.Builder changed) {
+        for (int index = 0; index < changed.getModelsCount(); index++) {
+            ModelPolicy previous = policy.findModel(changed.getModels(index).getName());
+            if (previous != null) {
+                changed.setModels(index, UnknownFields.copyFields(previous, changed.getModels(index)));
+            }
+        }
+        if (changed.getTenantsCount() > 0) {
+            Policy merged = UnknownFields.copyFields(
+                    Policy.newBuilder()
+                            .addAllTenants(policy.getSettings().getTenantsList())
+                            .build(),
+                    Policy.newBuilder().addAllTenants(changed.getTenantsList()).build());
+            changed.clearTenants().addAllTenants(merged.getTenantsList());
+        }
     }
 
     /** Returns the revision that records the progress of rollouts, or null if all {@code proposals} are void. */

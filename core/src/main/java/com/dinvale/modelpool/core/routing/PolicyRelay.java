@@ -58,7 +58,7 @@ final class PolicyRelay {
     private void sendExcerpt() {
         List<String> modelNames = List.copyOf(listing.getModels());
         session.sendMessage(
-                GatewayMessage.newBuilder().setPolicyExcerpt(context.getPolicy().createExcerpt(modelNames)));
+                GatewayMessage.newBuilder().setPolicyExcerpt(context.getPolicy().createRelayedExcerpt(modelNames)));
         timer = context.scheduler.schedule(RESEND_INTERVAL_NANOS, this::sendExcerpt);
     }
 }

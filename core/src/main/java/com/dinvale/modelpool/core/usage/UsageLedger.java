@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.usage;
 import com.dinvale.modelpool.api.proto.UsageCheckpoint;
 import com.dinvale.modelpool.api.proto.UsageReport;
 import com.dinvale.modelpool.api.proto.UsageSource;
+import com.google.protobuf.UnknownFieldSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -40,6 +41,9 @@ public final class UsageLedger {
     /** Direct-mapped. Each report has its own copy of a name, which every new row would retain. */
     private final String[] internedNames = new String[INTERNED_NAME_COUNT];
 
+    /** Of the checkpoint that the totals continue, if a later release has written it. */
+    private final UnknownFieldSet unknownFields;
+
     private long requestCount;
     private long reportCount;
     private long gapCount;
@@ -50,6 +54,7 @@ public final class UsageLedger {
         lastHour = new Intervals(3_600_000, MAX_TOTAL_ROWS / 2, nowMillis);
         lastMinute = new Intervals(60_000, MAX_TOTAL_ROWS / 8, nowMillis);
         boolean own = checkpoint.getClusterId().equals(clusterId);
+        unknownFields = own ? checkpoint.getUnknownFields() : UnknownFieldSet.getDefaultInstance();
         sinceMillis = own ? checkpoint.getSinceMillis() : nowMillis;
         // A restore after the loss of the logs can repeat a term.
         this.term = own ? Math.max(term, checkpoint.getTerm()) : term;
@@ -124,6 +129,7 @@ public final class UsageLedger {
 
     public UsageCheckpoint createCheckpoint() {
         return UsageCheckpoint.newBuilder()
+                .setUnknownFields(unknownFields)
                 .setClusterId(clusterId)
                 .setTerm(term)
                 .setSinceMillis(sinceMillis)

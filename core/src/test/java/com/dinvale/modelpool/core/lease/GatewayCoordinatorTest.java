@@ -294,6 +294,35 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
         assertThat(lastReport.getAppliedRevision()).isEqualTo(COMMON.getRevision());
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, true, true", "1, false, false", "9, true, false"})
+    void removedGatewayThatServesAnEarlierPolicyOfThisHistoryGetsTheCurrentOne(
+            long segmentId, boolean hasLease, boolean expectedNotice) {
+        Policy current =
+                createSuccessor(COMMON, 2).toBuilder().removeGateways(2).build();
+        GatewayCoordinator gateway = startWithPolicy(current);
+        gateway.onPeerMessage(createConfirmation(current)
+                .setFencedRevision(current.getRevision())
+                .build());
+        PeerMessage message = createConfirmation(COMMON)
+                .setGatewayId("c")
+                .setSegmentId(segmentId)
+                .setHasLease(hasLease)
+                .build();
+
+        PeerMessage notice = gateway.createRemovalNotice(message);
+
+        assertThat(gateway.admitPeer(message)).isFalse();
+        assertThat(notice != null).isEqualTo(expectedNotice);
+        if (notice != null) {
+            GatewayCoordinator removed = new GatewayCoordinator(
+                    "c", "", "c:1", 1, INCARNATION, new StoredPolicy(1, new PolicySnapshot(COMMON), true), clock, this);
+            removed.onPeerMessage(notice);
+            assertThat(removed.getPolicy().toPolicy()).isEqualTo(current);
+            assertThat(removed.isCaughtUp()).isFalse();
+        }
+    }
+
     @Override
     public void sendToLeader(LeaseRequestMessage message) {
         lastReport = message;

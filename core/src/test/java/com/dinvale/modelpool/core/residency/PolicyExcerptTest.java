@@ -16,7 +16,6 @@ import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.core.policy.ExcerptFeed;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -170,7 +169,6 @@ class PolicyExcerptTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "reused-revision.md", message = "revision after the relay of a copy")
     void workerWithoutALeaderIgnoresTheHistoryOfACopiedCluster() {
         PolicySnapshot original = createPolicy("cluster", 5, "first");
         assignModel(
@@ -183,7 +181,7 @@ class PolicyExcerptTest {
                 GatewayMessage.newBuilder()
                         .setPolicyExcerpt(copy.replaceSettings(
                                         PolicyLineage.extendLineage(copy.getSettings().toBuilder(), 2, false))
-                                .createExcerpt(List.of("first")))
+                                .createRelayedExcerpt(List.of("first")))
                         .build(),
                 null);
 

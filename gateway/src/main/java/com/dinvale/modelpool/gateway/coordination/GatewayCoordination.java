@@ -56,6 +56,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,6 +91,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                 transport,
                 settings.getListenAddress(linkPort),
                 this::admitPeer,
+                this::createRemovalNotice,
                 this::onPeerMessage,
                 this::isLinkWorking);
         loop = transport.getLoop();
@@ -244,6 +246,10 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
 
     private boolean admitPeer(PeerMessage message) {
         return coordinator.admitPeer(message);
+    }
+
+    private @Nullable PeerMessage createRemovalNotice(PeerMessage message) {
+        return coordinator.createRemovalNotice(message);
     }
 
     private void onPeerMessage(PeerMessage message) {
@@ -429,7 +435,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         @Override
         public void onLeaderLost() {
             sessionCount++;
-            coordinator.onLeaderLost();
+            core.onLeaderLost();
             usage.onLeaderLost();
         }
 

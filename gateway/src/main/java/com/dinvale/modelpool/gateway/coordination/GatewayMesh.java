@@ -9,6 +9,7 @@ import com.dinvale.modelpool.transport.link.*;
 import io.netty.buffer.ByteBuf;
 import java.util.*;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class GatewayMesh implements AutoCloseable {
 
     private final Transport transport;
     private final Predicate<PeerMessage> peerFilter;
+    private final Function<PeerMessage, @Nullable PeerMessage> refusalFactory;
     private final Consumer<PeerMessage> receiver;
     private final Transport.Listener listener;
     private final Scheduler.Timer checker;
@@ -33,15 +35,20 @@ final class GatewayMesh implements AutoCloseable {
     private final Map<String, Connection> acceptedConnections = new HashMap<>();
     private final Set<Connection> openConnections = new HashSet<>();
 
-    /** {@code isLinkWorking} says whether messages pass in both directions between this gateway and the given one. */
+    /**
+     * {@code refusalFactory} may answer a message that {@code peerFilter} refuses, once on each link. {@code isLinkWorking} says
+     * whether messages pass in both directions between this gateway and the given one.
+     */
     GatewayMesh(
             Transport transport,
             Address address,
             Predicate<PeerMessage> peerFilter,
+            Function<PeerMessage, @Nullable PeerMessage> refusalFactory,
             Consumer<PeerMessage> receiver,
             Predicate<String> isLinkWorking) {
         this.transport = transport;
         this.peerFilter = peerFilter;
+        this.refusalFactory = refusalFactory;
         this.receiver = receiver;
         listener = PROTOCOL.listen(transport, address, () -> new Connection(null));
         checker = transport.getLoop().scheduleRepeating(CHECK_INTERVAL_NANOS, () -> closeSilentLinks(isLinkWorking));
@@ -104,6 +111,7 @@ final class GatewayMesh implements AutoCloseable {
 
         private @Nullable Link<PeerMessage> link;
         private int silentCheckCount;
+        private boolean refusalSent;
 
         Connection(@Nullable String gatewayId) {
             this.gatewayId = gatewayId;
@@ -119,6 +127,7 @@ final class GatewayMesh implements AutoCloseable {
         public void onOpened(Link<PeerMessage> opened) {
             link = opened;
             silentCheckCount = 0;
+            refusalSent = false;
             openConnections.add(this);
         }
 
@@ -126,6 +135,11 @@ final class GatewayMesh implements AutoCloseable {
         public void onMessage(PeerMessage message, ByteBuf payload) {
             // A process that only has a peer's id must not replace that peer's link.
             if (!peerFilter.test(message)) {
+                PeerMessage refusal = refusalSent ? null : refusalFactory.apply(message);
+                if (refusal != null && link != null) {
+                    refusalSent = true;
+                    link.send(refusal);
+                }
                 return;
             }
             if (gatewayId == null) {
