@@ -15,6 +15,9 @@ public final class PollCoalescer {
     /** A loop that uses less of a CPU handles each event at once. */
     private static final double TARGET_UTILIZATION = 0.5;
 
+    /** At a lower rate, the longest interval collects fewer than eight calls, which saves too little CPU time. */
+    private static final double MIN_CALLS_PER_SECOND = 8e9 / MAX_INTERVAL_NANOS;
+
     /** The interval is at most the calls' mean latency divided by this, which bounds the loss of a closed-loop client. */
     private static final int LATENCY_DIVISOR = 16;
 
@@ -53,7 +56,10 @@ public final class PollCoalescer {
         // Little's law.
         long meanLatencyNanos = startedCallCount == 0 ? 0 : openCallCount.getAsInt() * elapsedNanos / startedCallCount;
         intervalNanos = computeIntervalNanos(
-                intervalNanos, (double) (cpuNanos - sampledCpuNanos) / (double) elapsedNanos, meanLatencyNanos);
+                intervalNanos,
+                (double) (cpuNanos - sampledCpuNanos) / (double) elapsedNanos,
+                startedCallCount * 1e9 / (double) elapsedNanos,
+                meanLatencyNanos);
         loop.setMinPollInterval(intervalNanos);
         sampling = startedCallCount > 0;
         startedCallCount = 0;
@@ -64,9 +70,11 @@ public final class PollCoalescer {
         }
     }
 
-    static long computeIntervalNanos(long previousNanos, double utilization, long meanLatencyNanos) {
+    static long computeIntervalNanos(
+            long previousNanos, double utilization, double callsPerSecond, long meanLatencyNanos) {
+        boolean busy = utilization > TARGET_UTILIZATION && callsPerSecond >= MIN_CALLS_PER_SECOND;
         return Math.clamp(
-                previousNanos + (utilization > TARGET_UTILIZATION ? STEP_NANOS : -STEP_NANOS),
+                previousNanos + (busy ? STEP_NANOS : -STEP_NANOS),
                 0,
                 Math.min(MAX_INTERVAL_NANOS, meanLatencyNanos / LATENCY_DIVISOR));
     }

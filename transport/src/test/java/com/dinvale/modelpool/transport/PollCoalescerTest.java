@@ -17,11 +17,19 @@ class PollCoalescerTest {
     private final NodeLoop loop = new NodeLoop("test");
 
     @ParameterizedTest
-    @CsvSource({"0.6, 100000, 2000", "0.4, 100000, 0", "0.9, 1600, 100", "0.9, 0, 0"})
-    void intervalSettlesByUtilizationAndLatency(double utilization, long meanLatencyMicros, long expectedMicros) {
+    @CsvSource({
+        "0.6, 5000, 100000, 2000",
+        "0.4, 5000, 100000, 0",
+        "0.9, 3000, 100000, 0",
+        "0.9, 5000, 1600, 100",
+        "0.9, 5000, 0, 0"
+    })
+    void intervalSettlesByUtilizationRateAndLatency(
+            double utilization, double callsPerSecond, long meanLatencyMicros, long expectedMicros) {
         long intervalNanos = PollCoalescer.MAX_INTERVAL_NANOS / 2;
         for (int sampleIndex = 0; sampleIndex < 20; sampleIndex++) {
-            intervalNanos = PollCoalescer.computeIntervalNanos(intervalNanos, utilization, meanLatencyMicros * 1000);
+            intervalNanos = PollCoalescer.computeIntervalNanos(
+                    intervalNanos, utilization, callsPerSecond, meanLatencyMicros * 1000);
         }
         assertThat(intervalNanos).isEqualTo(expectedMicros * 1000);
     }
