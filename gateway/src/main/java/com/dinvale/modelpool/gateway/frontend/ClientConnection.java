@@ -333,8 +333,14 @@ final class ClientConnection implements Executor {
     /** A request for a critical model was admitted, which exempts some calls of the connection from throttling. */
     void recordCriticalCall(long nowNanos) {
         exemptCallCount = Math.min(exemptCallCount + EXEMPT_CALLS_PER_CRITICAL, MAX_EXEMPT_CALLS);
+        boolean wasCritical = nowNanos - criticalUntilNanos < 0;
         recentlyCritical = true;
         criticalUntilNanos = nowNanos + CRITICAL_MEMORY_NANOS;
+        if (throttled && !wasCritical) {
+            // The read of its first critical call has put it behind every flooding connection.
+            loop.readScheduler.removeConnection(this);
+            setThrottled(false);
+        }
     }
 
     void finishRead() {
@@ -347,23 +353,22 @@ final class ClientConnection implements Executor {
         if (refusalRead || uploadRead || loop.readScheduler.isBackedUp()) {
             scheduleNextRead(getNanos());
         } else {
-            maxReadBytes = ReadScheduler.adjustReadBytes(maxReadBytes, /* readNanos= */ 0);
+            maxReadBytes = ReadScheduler.adjustReadBytes(maxReadBytes, /* readNanos= */ 0, ReadKind.FLOOD);
         }
     }
 
     private void scheduleNextRead(long nowNanos) {
         boolean upload = uploadRead && !refusalRead;
+        ReadKind kind = nowNanos - criticalUntilNanos < 0 ? ReadKind.MIXED : upload ? ReadKind.UPLOAD : ReadKind.FLOOD;
         refusalRead = false;
         uploadRead = false;
         long startNanos = arrivalTimes.getReadStartNanos();
         // A pipelined request is decoded without a read.
         if (startNanos != timedReadNanos) {
             timedReadNanos = startNanos;
-            maxReadBytes = ReadScheduler.adjustReadBytes(maxReadBytes, upload ? 0 : nowNanos - startNanos);
+            maxReadBytes = ReadScheduler.adjustReadBytes(maxReadBytes, upload ? 0 : nowNanos - startNanos, kind);
         }
         if (!throttled && !moving && !isExempt(nowNanos)) {
-            ReadKind kind =
-                    nowNanos - criticalUntilNanos < 0 ? ReadKind.MIXED : upload ? ReadKind.UPLOAD : ReadKind.FLOOD;
             loop.readScheduler.recordRead(this, kind, nowNanos);
         }
     }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,18 @@ class ContainmentTest {
     @Test
     void aFewCriticalCallsDoNotExemptAFloodFromThrottling() throws IOException {
         assertThat(countThrottlesAfter(2, 100)).isPositive();
+    }
+
+    @Test
+    void firstCriticalCallEndsTheThrottlingOfItsConnection() throws IOException {
+        connectGrpc().callMethod("ModelInfer", createRequest("echo", new byte[1 << 20]));
+        AtomicBoolean reading = new AtomicBoolean();
+        fixture.visitConnections(connection -> {
+            connection.setThrottled(true);
+            connection.recordCriticalCall(System.nanoTime());
+            reading.set(connection.channel.config().isAutoRead());
+        });
+        assertThat(reading).isTrue();
     }
 
     @Test
