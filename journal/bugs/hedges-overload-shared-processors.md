@@ -40,6 +40,8 @@ Later, with up to 7% of the CPU time withheld, the smaller copy alternated betwe
 They show no gain. In the second row, the generator itself was up to 362 ms late at p99. The misses may be those of withheld-cpu-time.md, but they were not traced, and neither a control
 without hedges nor a run on a quiet machine was made at this size.
 
+One later run, at e6cc75bc, had eight CPUs of a 32-core VM to itself, and no stolen time. Its six phases missed 0, 0.21, 0, 0, 0 and 0%. Nothing had been changed for it.
+
 **Cost:** While all replicas lack CPU time, a request leaves a paused worker half a service time later.
 
 **Test:** `SharedProcessorsTest`. At 72% of five shared processors, 1,975 of 14,654 requests missed without the fix, and none with it. Where replies wait for a

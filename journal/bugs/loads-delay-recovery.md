@@ -25,6 +25,9 @@ It would also undo the [protection against stalls](../placement-demand.md#what-a
 
 **Test:** `SlowLoadsTest`. Two tests check the floors, one that [spare processes](../spare-process.md) restore the reserve within 5 s, and two are expected to fail. It takes the measured costs as inputs.
 
+**A later scheduler trace** showed that on one dense machine, the requests of the new replicas take more CPU time than their loads. Both delayed the receipts, because every worker's event loop ranked with the critical models.
+[Workers without a critical replica now rank lower](../worker-ranks.md) (`ModelProcessTest.ranksItsLoopBelowOtherWorkersOnlyWhileItHasNoCriticalReplica`).
+
 **No test shows the missed receipts**, because the measured conditions do not cause them in virtual time. With 3,000 receipts/s, and 40 of their 160 workers silent for 0.5 s before
 their links close, none misses (`MonthEndTest.receiptsAreInTimeWhenAQuarterOfTheirWorkersFallSilentAndThenExit`). So the detection of silent workers is not the cause by itself. Exponential delays of every
 message during the 0.35 s of the exits stood for the lack of CPU time:

@@ -1,0 +1,53 @@
+# The worst second of `month-end`, and ranks among workers
+
+## Problem
+
+In dense `month-end --tls`, the receipts' worst second had a p99 of 53 to 208 ms, against a goal of 60. One run with the fault moved away had pointed at the surge's loads.
+
+## Where the CPU time goes
+
+A scheduler trace (`perf record -a` with `sched_switch` and `sched_waking`) covered seconds 14 to 20 of one run at e6cc75bc. The 32-core VM had 62 GiB, and 0.3 cores were stolen on average.
+The workers had 22 CPUs. The surge begins at second 15, and its replicas become ready from second 18, when the workers also fail.
+
+| Cores | Nice | Before the surge | Its loads, 15.25 to 16 | Its requests, 18.75 to 20 |
+|---|---|---|---|---|
+| The workers' event loops | -10 | 5.3 | 9.2 | 11.4 |
+| The workers' compilers | -10 | 0.7 | 2.7 | 2.3 |
+| The receipts' slot threads | -10 | 0.7 | 0.7 | 0.8 |
+| The other models' slot threads | 5 | 0.8 | 1.2 | 2.5 |
+| Exits and loads of the other models, with their compilers | 10 | 0 | 3.6 | 0 |
+| Process starts for the lost receipt replicas, whose spares the surge had taken | 0 | 0 | 0 | 1.9 |
+| Idle | | 13.9 | 0.3 | 0.3 |
+| Receipt p99 of a second, ms | | 32 to 34 without the trace | 43 | 73, and 115 in second 20 |
+
+**The loads were the smaller part.** They saturate the CPUs for under a second, which the receipts hardly noticed in this run, though they did in the slower one below. In a profile of 16 workers, a load took about 8 ms of its worker's loop. Two things delay the receipts.
+
+1. **Work for other models at the receipts' priority.** Once the new replicas serve, the loops and compilers take 14 of the 22 CPUs, all at nice -10. A loop uses about 30 ms a second for some 20 requests, in cold code.
+   The two thirds of the workers that were least busy before the surge account for about 60% of that. In the last quarter of second 19, loops waited over 10 ms for a CPU 234 times.
+2. **The kernel's compaction of memory.** The pool's 50 GiB and the page cache exhausted that VM, so `kswapd` woke `kcompactd`, which ran for up to 191 ms at once. In those six seconds, workers' loops slept uninterruptibly
+   672 times until it woke them, for 7.8 s in all, and their compilers for 32 s. My reading is that it migrates pages that all JVMs map; no kernel stack confirms that. The earlier measurements had 128 GiB.
+
+## Options
+
+Comparing single runs would have shown mostly the second cause. So one run at bdbd1fab switched the first option on and off every 400 ms, and gave the second to two of the four gateways.
+At most 0.2 cores were stolen. The machine was slow: its warm-up had not settled, and standby replicas were still loading until second 13. The first 60 ms and the last 40 ms of each period are left out.
+
+| p99 in ms, without and with the option | Seconds 1 to 15 | 15 to 16.2 | 18.5 to 21 | 21 to 24 | 24 to 28 | 28 to 32 |
+|---|---|---|---|---|---|---|
+| **A worker without a critical replica runs its loop, collector and compilers at nice -5** (chosen): receipts | 43.6, 36.2 | 70.9, 49.0 | 44.3, 43.7 | 38.1, 36.6 | 39.5, 34.3 | 34.7, 34.3 |
+| The same: small models | 43.2, 69.4 | 66.9, 105 | 91.1, 82.5 | 57.6, 50.5 | 39.6, 36.2 | 26.3, 27.6 |
+| Critical models estimate the round trip from their own attempts only (dropped): receipts | 40.1, 40.1 | 67.5, 78.0 | 43.1, 43.9 | 37.4, 38.8 | 37.7, 37.1 | 36.8, 35.4 |
+
+Seconds 16.2 to 18.5 are missing. The fault fell into one period, and before it every role stalled several times beside idle CPUs, the generator included. `kcompactd` was woken 22 times during that run, whose worst second was second 17, with 91 ms.
+
+I had expected the separate estimate to shorten the timeouts after the fault. The half second after it had a p99 of 108 ms without it, and 104 ms with it.
+
+Nice 0 instead of -5 was tried once, with 56 workers on three CPUs. The receipts had no problem there with either, and the small models' p99 rose from 50 to 115 ms. At nice 0 a loop ranks no higher than transfers and critical loads.
+
+The rank applies only where several workers share their CPUs, and only with `CAP_SYS_NICE`. A worker rises when a critical replica is assigned to it. It follows other changes, such as a model's new priority, within half a second.
+
+## What stands in the way of 60 ms
+
+- On 62 GiB, the pool's memory. No priority helps a thread that waits for a page.
+- The fault itself. By estimate, 22 of that second's 3,000 receipts are computing on the workers that fail, and its p99 allows 30 slow ones. Every further attempt that reaches a failed worker must therefore be repeated within 29 ms.
+- The loops' cost for each request, which is what saturates the CPUs.
