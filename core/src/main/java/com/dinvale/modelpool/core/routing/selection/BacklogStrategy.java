@@ -64,7 +64,9 @@ sealed class BacklogStrategy implements DispatchStrategy permits SubsetStrategy 
                 return reserved;
             }
         }
-        Target best = unusedReplicas.isEmpty() || model.getInFlightCount() > 0 ? null : selectFirst(unusedReplicas.reversed(), criteria, nowNanos);
+        Target best = unusedReplicas.isEmpty() || model.getInFlightCount() > 0
+                ? null
+                : selectFirst(unusedReplicas.reversed(), criteria, nowNanos);
         if (best == null || !best.isIdle()) {
             best = Target.selectBetter(selectFirst(idleReplicas.reversed(), criteria, nowNanos), best);
         }
