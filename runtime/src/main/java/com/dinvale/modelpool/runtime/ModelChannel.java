@@ -134,7 +134,12 @@ final class ModelChannel implements AutoCloseable {
     }
 
     /** Returns a buffer whose position is that of the body. */
-    private synchronized ByteBuffer startFrame(int index, byte kind, int bodyBytes) {
+    private ByteBuffer startFrame(int index, byte kind, int bodyBytes) {
+        Reply reply = startReply(index, kind, bodyBytes);
+        return reply.block.bytes.position(reply.offset + ModelProtocol.REPLY_PREFIX_BYTES);
+    }
+
+    private synchronized Reply startReply(int index, byte kind, int bodyBytes) {
         int frameBytes = ModelProtocol.REPLY_PREFIX_BYTES + bodyBytes;
         Reply reply;
         if (frameBytes <= BUFFER_BYTES - outputEnd) {
@@ -148,13 +153,15 @@ final class ModelChannel implements AutoCloseable {
         }
         replies[index] = reply;
         replyCount = Math.max(replyCount, index + 1);
-        return reply.block
-                .bytes
-                .order(ByteOrder.BIG_ENDIAN)
-                .putInt(reply.offset, bodyBytes)
-                .put(reply.offset + Integer.BYTES, kind)
-                .position(reply.offset + ModelProtocol.REPLY_PREFIX_BYTES - Long.BYTES)
-                .putLong(batchNumber);
+        ByteBuffer frame = reply.block.bytes.order(ByteOrder.BIG_ENDIAN);
+        frame.putInt(reply.offset, bodyBytes).put(reply.offset + Integer.BYTES, kind);
+        writeLong(frame, reply.offset + ModelProtocol.REPLY_PREFIX_BYTES - Long.BYTES, batchNumber);
+        return reply;
+    }
+
+    /** Spares a request the methods behind {@code putLong}, as in {@link TensorBatch}. */
+    private static void writeLong(ByteBuffer target, int offset, long value) {
+        target.putInt(offset, (int) (value >>> Integer.SIZE)).putInt(offset + Integer.BYTES, (int) value);
     }
 
     /** Replaces the frame that {@link #sendReply} sends. */
@@ -244,10 +251,11 @@ final class ModelChannel implements AutoCloseable {
             throw new OutputsTooLargeException("the outputs for these inputs have " + bodyBytes
                     + " bytes; the limit is " + ModelProtocol.MAX_BODY_BYTES);
         }
-        ByteBuffer frame = startFrame(index, ModelProtocol.RESULT, bodyBytes);
-        TensorBatch.encodeTensors(outputs, frame);
+        Reply reply = startReply(index, ModelProtocol.RESULT, bodyBytes);
+        int endOffset =
+                TensorBatch.encodeTensors(outputs, reply.block.bytes, reply.offset + ModelProtocol.REPLY_PREFIX_BYTES);
         if (parameterRecords.length > 0) {
-            frame.put(parameterRecords);
+            reply.block.bytes.put(endOffset, parameterRecords);
         }
     }
 
@@ -262,11 +270,9 @@ final class ModelChannel implements AutoCloseable {
         for (int index = 0; index < replyCount; index++) {
             Reply reply = Objects.requireNonNull(replies[index], "a request has no outcome");
             replies[index] = null;
-            reply.block
-                    .bytes
-                    .order(ByteOrder.BIG_ENDIAN)
-                    .putLong(reply.offset + ModelProtocol.PREFIX_BYTES, cpuNanos)
-                    .putLong(reply.offset + ModelProtocol.PREFIX_BYTES + Long.BYTES, blockedNanos);
+            ByteBuffer frame = reply.block.bytes.order(ByteOrder.BIG_ENDIAN);
+            writeLong(frame, reply.offset + ModelProtocol.PREFIX_BYTES, cpuNanos);
+            writeLong(frame, reply.offset + ModelProtocol.PREFIX_BYTES + Long.BYTES, blockedNanos);
             if (reply.block.address + reply.offset != start + byteCount) {
                 socket.sendBytes(start, byteCount);
                 start = reply.block.address + reply.offset;

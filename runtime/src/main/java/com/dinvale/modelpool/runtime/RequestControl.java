@@ -23,6 +23,7 @@ final class RequestControl {
     private volatile boolean suspended;
     private boolean waiting;
     private boolean timed;
+    private boolean sleepsUntilTime;
     private long startCpuNanos;
     private long timerNanos;
     private long timerLimitNanos;
@@ -50,6 +51,7 @@ final class RequestControl {
         selectRequest(number);
         begun = true;
         timed = usesTimer;
+        sleepsUntilTime = false;
         timerNanos = 0;
         timerLimitNanos = Long.MAX_VALUE;
         timerUpdateNanos = System.nanoTime();
@@ -100,7 +102,8 @@ final class RequestControl {
             if (suspensionHandler != null) {
                 suspensionHandler.accept(next);
             }
-            if (!next) {
+            // A thread that sleeps until a time finds out then that its timer has been stopped meanwhile.
+            if (!next && !sleepsUntilTime) {
                 LockSupport.unpark(thread);
             }
         }
@@ -177,6 +180,7 @@ final class RequestControl {
 
     private synchronized long getSleepNanos() {
         long remainingNanos = timerLimitNanos - updateTimer();
+        sleepsUntilTime = !suspended && remainingNanos > 0;
         return suspended && remainingNanos > 0 ? Long.MAX_VALUE : remainingNanos;
     }
 }

@@ -10,6 +10,9 @@ import java.util.function.IntFunction;
 
 /** Serves the batches that the worker sends to one thread, and is confined to that thread except for a split. */
 final class RequestLoop {
+    /** Where the body of a {@link ModelProtocol#REQUEST} has the sizes of its requests. */
+    private static final int SIZES_OFFSET = 4 * Integer.BYTES;
+
     private final ModelChannel channel;
     private final RequestControl control;
     private final RequestMeter meter;
@@ -66,22 +69,22 @@ final class RequestLoop {
     }
 
     private void serveBatch(long number, ByteBuffer body) throws IOException {
-        modelId = body.getInt();
+        modelId = body.getInt(0);
         BatchRunner runner = runners.apply(modelId);
-        meter.startBatch(runner.getModel().getSuspension());
-        control.beginRequest(
-                number, body.getInt(), runner.getModel().getSuspension() != ModelProtocol.Suspension.SIGNAL);
-        joins = body.getInt() != 0;
-        int memberCount = body.getInt();
-        int offset = body.position() + memberCount * Integer.BYTES;
+        ModelProtocol.Suspension suspension = runner.getModel().getSuspension();
+        meter.startBatch(suspension);
+        control.beginRequest(number, body.getInt(Integer.BYTES), suspension != ModelProtocol.Suspension.SIGNAL);
+        joins = body.getInt(2 * Integer.BYTES) != 0;
+        int memberCount = body.getInt(3 * Integer.BYTES);
+        int offset = SIZES_OFFSET + memberCount * Integer.BYTES;
         int trailerOffset = offset;
         for (int index = 0; index < memberCount; index++) {
-            trailerOffset += body.getInt(body.position() + index * Integer.BYTES);
+            trailerOffset += body.getInt(SIZES_OFFSET + index * Integer.BYTES);
         }
         BatchContext context = control.getContext();
         context.beginBatch(channel, body.slice(trailerOffset, body.limit() - trailerOffset), memberCount);
         for (int index = 0; index < memberCount; index++) {
-            int inputBytes = body.getInt();
+            int inputBytes = body.getInt(SIZES_OFFSET + index * Integer.BYTES);
             Position position = new Position(index);
             members.add(
                     new BatchMember(body.slice(offset, inputBytes), position, position, context.getStopNanos(index)));

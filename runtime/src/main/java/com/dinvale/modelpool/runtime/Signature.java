@@ -14,7 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** The tensors that a model takes and returns. It avoids protobuf, whose classes would slow a model process's start. */
-public record Signature(String platform, List<Entry> inputs, List<Entry> outputs) {
+public record Signature(String platform, List<Entry> inputs, List<Entry> outputs) implements TensorBatch.ExpectedNames {
     /**
      * A dimension of -1 is variable. Unless {@code ranked}, {@code shape} is empty and any shape is accepted. A request may
      * omit an {@code optional} input.
@@ -46,21 +46,29 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
     TensorBatch decodeRequest(ByteBuffer batch, boolean acceptsAny) {
         int tensorCount = batch.remaining() < Integer.BYTES
                 ? 0
-                : batch.slice().order(ByteOrder.LITTLE_ENDIAN).getInt();
+                : batch.slice(batch.position(), Integer.BYTES)
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .getInt(0);
         if (tensorCount > (acceptsAny ? MAX_UNDECLARED_TENSORS : inputs.size() + MAX_SURPLUS_TENSORS)) {
             throw new InvalidInputException(
                     "the request has " + tensorCount + " inputs; the model has " + inputs.size());
         }
-        TensorBatch request = TensorBatch.decodeBatch(batch);
+        TensorBatch request = TensorBatch.decodeBatch(batch, this);
         if (!acceptsAny) {
             checkInputs(request.tensors());
         }
-        for (String name : request.outputNames()) {
+        for (int index = 0; index < request.outputNames().size(); index++) {
+            String name = request.outputNames().get(index);
             if (!outputs.isEmpty() && findIndex(outputs, name) < 0) {
                 throw new InvalidInputException("the model has no output '" + name + "'; it has " + listOutputNames());
             }
         }
         return request;
+    }
+
+    @Override
+    public String getExpectedName(int index) {
+        return index < inputs.size() ? inputs.get(index).name() : "";
     }
 
     /** Returns whether the first dimension of every required input is variable. */
@@ -86,7 +94,8 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
 
     private void checkInputs(List<Tensor> tensors) {
         boolean[] given = new boolean[inputs.size()];
-        for (Tensor tensor : tensors) {
+        for (int tensorIndex = 0; tensorIndex < tensors.size(); tensorIndex++) {
+            Tensor tensor = tensors.get(tensorIndex);
             int index = findInputIndex(tensor.getName());
             Entry expected = inputs.get(index);
             if (given[index]) {

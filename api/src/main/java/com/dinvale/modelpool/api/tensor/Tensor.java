@@ -18,21 +18,25 @@ public final class Tensor {
 
     /** Wraps the remaining bytes of {@code data}; throws {@link InvalidInputException} if they do not match. */
     public Tensor(String name, DataType dataType, long[] shape, ByteBuffer data) {
+        this(name, dataType, shape, data, data.position(), data.remaining());
+    }
+
+    Tensor(String name, DataType dataType, long[] shape, ByteBuffer source, int offset, int byteCount) {
         this.name = name;
         this.dataType = dataType;
         this.shape = shape;
-        this.data = data.slice().order(ByteOrder.LITTLE_ENDIAN);
-        checkContents(name, dataType, shape, this.data.limit(), new IntReader(this.data));
+        data = source.slice(offset, byteCount).order(ByteOrder.LITTLE_ENDIAN);
+        checkContents(name, dataType, shape, byteCount, new IntReader(data));
     }
 
     /** Creates a {@code BYTES} tensor of shape [1]. */
     public static Tensor createBytes(String name, byte[] element) {
-        ByteBuffer data = ByteBuffer.allocate(Integer.BYTES + element.length).order(ByteOrder.LITTLE_ENDIAN);
-        return new Tensor(
-                name,
-                DataType.BYTES,
-                new long[] {1},
-                data.putInt(element.length).put(element).flip());
+        byte[] contents = new byte[Integer.BYTES + element.length];
+        for (int index = 0; index < Integer.BYTES; index++) {
+            contents[index] = (byte) (element.length >>> (Byte.SIZE * index));
+        }
+        System.arraycopy(element, 0, contents, Integer.BYTES, element.length);
+        return new Tensor(name, DataType.BYTES, new long[] {1}, ByteBuffer.wrap(contents), 0, contents.length);
     }
 
     /** Returns the product of {@code shape}, after checking its rank, signs and magnitude. */
@@ -87,7 +91,12 @@ public final class Tensor {
     }
 
     public long[] getShape() {
-        return shape.clone();
+        // Until C2 has run, clone is a call into the JVM.
+        long[] copy = new long[shape.length];
+        for (int index = 0; index < copy.length; index++) {
+            copy[index] = shape[index];
+        }
+        return copy;
     }
 
     public int getByteCount() {
@@ -96,7 +105,11 @@ public final class Tensor {
 
     /** Returns a new little-endian view of the contents. */
     public ByteBuffer getData() {
-        return data.duplicate().order(ByteOrder.LITTLE_ENDIAN);
+        return data.slice(0, data.limit()).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    void copyData(ByteBuffer target, int offset) {
+        target.put(offset, data, 0, data.limit());
     }
 
     /** Not a capturing lambda, which the nodes' JVM options make a call into the JVM. */

@@ -3,7 +3,6 @@ package com.dinvale.modelpool.api.tensor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.InvalidInputException;
-import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -19,6 +18,9 @@ import java.util.function.IntUnaryOperator;
  * a 1-byte rank, a 4-byte size per dimension, a 4-byte content length and the contents. Inputs may be
  * followed by the names of the requested outputs, each with its 2-byte length. {@link ParameterRecords} end the batch.
  *
+ * <p>A model process runs this code on cold caches, where each distinct method of {@link ByteBuffer} costs more than all
+ * of its calls. So it keeps to the few absolute ones (journal/request-cost.md).
+ *
  * @param outputNames empty for all outputs, and in a result
  * @param parameterRecords still encoded, because only programs read them
  */
@@ -32,41 +34,89 @@ public record TensorBatch(List<Tensor> tensors, List<String> outputNames, ByteBu
      */
     public record Layout(int parametersIndex, int requestIdIndex) {}
 
+    /** Tells which names a batch is likely to have. */
+    public interface ExpectedNames {
+        ExpectedNames NONE = _ -> "";
+
+        /** Returns the likely name of tensor {@code index}, or an empty one. */
+        String getExpectedName(int index);
+    }
+
     public static int getEncodedSize(List<Tensor> tensors) {
         int size = Integer.BYTES;
-        for (Tensor tensor : tensors) {
-            int headerBytes = getHeaderSize(tensor.getName().getBytes(UTF_8), tensor.getShape());
+        for (int index = 0; index < tensors.size(); index++) {
+            Tensor tensor = tensors.get(index);
+            int headerBytes = getHeaderSize(encodeName(tensor.getName()), tensor.getShape().length);
             size = Math.addExact(size, headerBytes + tensor.getByteCount());
         }
         return size;
     }
 
-    private static int getHeaderSize(byte[] name, long[] shape) {
-        return 8 + name.length + Integer.BYTES * shape.length;
+    private static int getHeaderSize(byte[] name, int rank) {
+        return 8 + name.length + Integer.BYTES * rank;
+    }
+
+    private static byte[] encodeName(String name) {
+        byte[] encoded = new byte[name.length()];
+        for (int index = 0; index < encoded.length; index++) {
+            char character = name.charAt(index);
+            if (character > Byte.MAX_VALUE) {
+                return name.getBytes(UTF_8);
+            }
+            encoded[index] = (byte) character;
+        }
+        return encoded;
     }
 
     /** Writes {@code tensors} at the position of {@code target}, and makes {@code target} little-endian. */
     public static void encodeTensors(List<Tensor> tensors, ByteBuffer target) {
-        target.order(ByteOrder.LITTLE_ENDIAN).putInt(tensors.size());
-        for (Tensor tensor : tensors) {
-            target.put(encodeHeader(tensor.getName(), tensor.getDataType(), tensor.getShape(), tensor.getByteCount()))
-                    .put(tensor.getData());
+        target.position(encodeTensors(tensors, target, target.position()));
+    }
+
+    /** The same at {@code startOffset}, without a change of the position. Returns the offset of the end. */
+    public static int encodeTensors(List<Tensor> tensors, ByteBuffer target, int startOffset) {
+        target.order(ByteOrder.LITTLE_ENDIAN).putInt(startOffset, tensors.size());
+        int offset = startOffset + Integer.BYTES;
+        for (int index = 0; index < tensors.size(); index++) {
+            Tensor tensor = tensors.get(index);
+            offset = writeHeader(
+                    target,
+                    offset,
+                    encodeName(tensor.getName()),
+                    tensor.getDataType(),
+                    tensor.getShape(),
+                    tensor.getByteCount());
+            tensor.copyData(target, offset);
+            offset += tensor.getByteCount();
         }
+        return offset;
     }
 
     /** Returns the bytes that precede the {@code byteCount} bytes of one tensor's contents. */
-    @SuppressWarnings("EnumOrdinal") // The ordinal is the documented code.
     public static byte[] encodeHeader(String name, DataType dataType, long[] shape, int byteCount) {
-        byte[] nameBytes = name.getBytes(UTF_8);
-        ByteBuffer header = ByteBuffer.allocate(getHeaderSize(nameBytes, shape)).order(ByteOrder.LITTLE_ENDIAN);
-        header.putShort((short) nameBytes.length)
-                .put(nameBytes)
-                .put((byte) dataType.ordinal())
-                .put((byte) shape.length);
-        for (long dimension : shape) {
-            header.putInt((int) dimension);
+        byte[] nameBytes = encodeName(name);
+        ByteBuffer header =
+                ByteBuffer.allocate(getHeaderSize(nameBytes, shape.length)).order(ByteOrder.LITTLE_ENDIAN);
+        writeHeader(header, 0, nameBytes, dataType, shape, byteCount);
+        return header.array();
+    }
+
+    /** Returns the offset of the contents. */
+    @SuppressWarnings("EnumOrdinal") // The ordinal is the documented code.
+    private static int writeHeader(
+            ByteBuffer target, int startOffset, byte[] name, DataType dataType, long[] shape, int byteCount) {
+        int offset = startOffset;
+        target.put(offset++, (byte) name.length).put(offset++, (byte) (name.length >> Byte.SIZE));
+        for (byte nameByte : name) {
+            target.put(offset++, nameByte);
         }
-        return header.putInt(byteCount).array();
+        target.put(offset++, (byte) dataType.ordinal()).put(offset++, (byte) shape.length);
+        for (long dimension : shape) {
+            target.putInt(offset, (int) dimension);
+            offset += Integer.BYTES;
+        }
+        target.putInt(offset, byteCount);
+        return offset + Integer.BYTES;
     }
 
     /** Returns what follows the inputs if a request names its outputs. */
@@ -88,34 +138,66 @@ public record TensorBatch(List<Tensor> tensors, List<String> outputNames, ByteBu
 
     /** The result shares the remaining bytes of {@code encoded}. */
     public static TensorBatch decodeBatch(ByteBuffer encoded) {
-        List<String> outputNames = new ArrayList<>(0);
-        ByteBuffer source = encoded.slice().order(ByteOrder.LITTLE_ENDIAN);
-        List<Tensor> tensors = new ArrayList<>(1);
-        try {
-            for (int remaining = source.getInt(); remaining > 0; remaining--) {
-                String name = readName(source);
-                DataType dataType = DATA_TYPES[source.get()];
-                long[] shape = new long[Byte.toUnsignedInt(source.get())];
-                for (int index = 0; index < shape.length; index++) {
-                    shape[index] = source.getInt();
-                }
-                int byteCount = source.getInt();
-                tensors.add(new Tensor(name, dataType, shape, source.slice(source.position(), byteCount)));
-                source.position(source.position() + byteCount);
-            }
-            while (source.hasRemaining() && !isAtRecord(source)) {
-                outputNames.add(readName(source));
-            }
-        } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
-            throw new InvalidInputException(
-                    "tensor batch of " + source.limit() + " bytes is malformed at offset " + source.position(), e);
-        }
-        return new TensorBatch(tensors, outputNames, source.slice());
+        return decodeBatch(encoded, ExpectedNames.NONE);
     }
 
-    private static boolean isAtRecord(ByteBuffer source) {
-        return source.getShort(source.position()) != 0
-                && source.get(source.position() + Short.BYTES) == ParameterRecords.MARKER;
+    /** The same, without decoding the names that are as expected. */
+    public static TensorBatch decodeBatch(ByteBuffer encoded, ExpectedNames expectedNames) {
+        List<String> outputNames = new ArrayList<>(0);
+        int endOffset = encoded.remaining();
+        ByteBuffer source = encoded.slice(encoded.position(), endOffset).order(ByteOrder.LITTLE_ENDIAN);
+        List<Tensor> tensors = new ArrayList<>(1);
+        int offset = 0;
+        try {
+            int tensorCount = source.getInt(0);
+            offset = Integer.BYTES;
+            for (int tensorIndex = 0; tensorIndex < tensorCount; tensorIndex++) {
+                int nameBytes = readNameLength(source, offset);
+                String name =
+                        readName(source, offset + Short.BYTES, nameBytes, expectedNames.getExpectedName(tensorIndex));
+                offset += Short.BYTES + nameBytes;
+                DataType dataType = DATA_TYPES[source.get(offset++)];
+                long[] shape = new long[source.get(offset++) & 0xff];
+                for (int index = 0; index < shape.length; index++) {
+                    shape[index] = source.getInt(offset);
+                    offset += Integer.BYTES;
+                }
+                int byteCount = source.getInt(offset);
+                offset += Integer.BYTES;
+                tensors.add(new Tensor(name, dataType, shape, source, offset, byteCount));
+                offset += byteCount;
+            }
+            while (offset < endOffset) {
+                int nameBytes = readNameLength(source, offset);
+                if (nameBytes != 0 && source.get(offset + Short.BYTES) == ParameterRecords.MARKER) {
+                    break;
+                }
+                outputNames.add(readName(source, offset + Short.BYTES, nameBytes, ""));
+                offset += Short.BYTES + nameBytes;
+            }
+        } catch (IndexOutOfBoundsException e) {
+            throw new InvalidInputException(
+                    "tensor batch of " + endOffset + " bytes is malformed at offset " + offset, e);
+        }
+        return new TensorBatch(tensors, outputNames, source.slice(offset, endOffset - offset));
+    }
+
+    private static int readNameLength(ByteBuffer source, int offset) {
+        return (source.get(offset) & 0xff) | (source.get(offset + 1) & 0xff) << Byte.SIZE;
+    }
+
+    private static String readName(ByteBuffer source, int offset, int byteCount, String expected) {
+        boolean matches = byteCount == expected.length();
+        for (int index = 0; matches && index < byteCount; index++) {
+            // A byte beyond ASCII is negative, and so equals no character.
+            matches = source.get(offset + index) == expected.charAt(index);
+        }
+        if (matches) {
+            return expected;
+        }
+        byte[] name = new byte[byteCount];
+        source.get(offset, name);
+        return new String(name, UTF_8);
     }
 
     /**

@@ -166,13 +166,16 @@ final class RequestRunner {
         return false;
     }
 
-    /** Prefers the thread that last ran on these slots, which is bound to their CPUs already. */
+    /** Prefers a thread that is bound to the CPUs of these slots already, and otherwise the first, whose caches are the warmest. */
     private RequestThread findIdleThread(BitSet slotIndexes) {
         RequestThread selected = null;
         for (int index = 0; index < threads.size(); index++) {
             RequestThread thread = threads.get(index);
-            if (thread.state == State.IDLE && (selected == null || thread.slotIndexes.equals(slotIndexes))) {
+            if (thread.state == State.IDLE && (selected == null || thread.boundSlots.equals(slotIndexes))) {
                 selected = thread;
+                if (!context.isolation().bindsSlots()) {
+                    break;
+                }
             }
         }
         return Objects.requireNonNull(selected, "the process has no idle thread");
