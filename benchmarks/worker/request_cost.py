@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Measures the CPU time that a worker and its model processes spend on a request at a low rate, on cold caches.
 
-Usage: benchmarks/worker/request_cost.py INSTALLATION... [--rate 140] [--seconds 60]
+Usage: benchmarks/worker/request_cost.py INSTALLATION... [--rate 140] [--seconds 60] [--mix month-end|ledger]
 
-Starts one new worker from each installation, side by side, with TLS and three synthetic models that sleep. In place of a
+Starts one new worker from each installation, side by side, with TLS and synthetic models that sleep. In place of a
 gateway, this script sends each worker the same Poisson arrivals over three links, and checks every answer. The table has
 microseconds per request for each third of the run. A gateway would divide the requests unevenly, and the cost of a request
 falls with the rate.
@@ -29,7 +29,6 @@ from typing import Any, NamedTuple
 
 from local_pool import Pool
 
-COMPUTE_MILLIS = {"large": 30, "medium": 20, "small": 5}
 LINK_COUNT = 3
 PHASE_COUNT = 3
 REFUSED_FIELD, COMPLETED_FIELD = 4, 5
@@ -38,19 +37,46 @@ REFUSED_FIELD, COMPLETED_FIELD = 4, 5
 ATTEMPT_IDS = itertools.count(1 << 21)
 
 
+class Model(NamedTuple):
+    name: str
+    compute_millis: float
+    weight: int
+    # None for a log-normal size with a median of 40 KB.
+    input_bytes: int | None
+    # None if its dispatches have the mode QUEUE, and so get no start notice.
+    notice_delay_nanos: int | None
+    priority: str = "standard"
+    slots_per_worker: float = 0
+
+
+MIXES = {
+    "month-end": [Model("large", 30, 1, None, 0), Model("medium", 20, 1, 8000, None), Model("small", 5, 2, 600, 0)],
+    # At 450 requests/s, short requests often preempt the bulk ones.
+    "ledger": [
+        Model("receipt", 30, 3, None, 0, "critical", 1),
+        Model("invoice", 100, 7, None, None, "bulk", 0.1),
+        Model("fast", 1, 40, 500, 3_000_000, "critical", 1),
+        *(
+            Model(f"shared-{index}", 5 + index / 10, weight, 1000, 9_000_000, "standard", 0.1)
+            for index, weight in enumerate([25, 12, 8, 5])
+        ),
+    ],
+}
+
+
 class Request(NamedTuple):
-    model: str
+    model: Model
     payload: bytes
     expected_output: bytes
 
 
-def format_header(model: str) -> bytes:
-    return json.dumps({"compute_ms": COMPUTE_MILLIS[model], "compute": "wait"}).encode()
+def format_header(model: Model) -> bytes:
+    return json.dumps({"compute_ms": model.compute_millis, "compute": "wait"}).encode()
 
 
-def create_request(generator: random.Random) -> Request:
-    model = generator.choice(["large", "medium", "small", "small"])
-    size = {"large": min(250_000, int(generator.lognormvariate(10.6, 0.79))), "medium": 8000, "small": 600}[model]
+def create_request(generator: random.Random, models: list[Model]) -> Request:
+    model = generator.choices(models, [model.weight for model in models])[0]
+    size = model.input_bytes or min(250_000, int(generator.lognormvariate(10.6, 0.79)))
     data = generator.randbytes(size)
     # One BYTES tensor of shape [1], as TensorBatch encodes it.
     payload = struct.pack("<IH5sBBIII", 1, 5, b"input", 13, 1, 1, size + 4, size) + data
@@ -67,11 +93,12 @@ def encode_field(number: int, contents: bytes) -> bytes:
 
 def encode_dispatch(attempt_id: bytes, request: Request, digest: str) -> bytes:
     deadline = struct.pack("<q", time.monotonic_ns() + 1_000_000_000)
-    fields = [b"\x08", attempt_id, encode_field(2, request.model.encode()), encode_field(3, digest.encode())]
+    fields = [b"\x08", attempt_id, encode_field(2, request.model.name.encode()), encode_field(3, digest.encode())]
     fields += [b"\x21", deadline, b"\x39", deadline]
-    if request.model != "medium":
+    if request.model.notice_delay_nanos is not None:
         # As for a critical model: START_ANY with a max_wait_nanos, which the worker answers with a start notice.
         fields += [b"\x28\x02\x30", encode_varint(100_000_000)]
+        fields += [b"\x70", encode_varint(request.model.notice_delay_nanos)]
     header = encode_field(1, b"".join(fields))
     return struct.pack(">IBI", 4 + len(header) + len(request.payload), 0, len(header)) + header + request.payload
 
@@ -115,9 +142,9 @@ class Worker:
                 correct = body.endswith(self.expected_outputs.pop(body[offset : offset + 4]))
                 self.counts["refused" if field == REFUSED_FIELD else "results" if correct else "wrong"] += 1
 
-    async def send_requests(self, tls: ssl.SSLContext, digests: dict[str, str], rate: float, seed: int) -> None:
+    async def send_requests(self, tls: ssl.SSLContext, digests: dict[Model, str], rate: float, seed: int) -> None:
         generator = random.Random(0)
-        requests = [create_request(generator) for _ in range(200)]
+        requests = [create_request(generator, list(digests)) for _ in range(600)]
         generator.seed(seed)
         reader, writer = await asyncio.open_connection("127.0.0.1", self.port, ssl=tls)
         writer.write(b"MPOL\0\1\0\2")
@@ -133,7 +160,7 @@ class Worker:
 
 
 async def measure_workers(
-    workers: list[Worker], tls: ssl.SSLContext, digests: dict[str, str], rate: float, seconds: float
+    workers: list[Worker], tls: ssl.SSLContext, digests: dict[Model, str], rate: float, seconds: float
 ) -> list[list[collections.Counter[str]]]:
     """Returns each worker's counters at the start and after each phase."""
     async with asyncio.timeout(120):
@@ -157,13 +184,22 @@ async def measure_workers(
     return samples
 
 
-def deploy_models(pool: Pool, replica_count: int) -> dict[str, str]:
+def deploy_models(pool: Pool, mix: list[Model], replica_count: int) -> dict[Model, str]:
     digests = {}
-    for model in COMPUTE_MILLIS:
-        (pool.directory / model).write_bytes(format_header(model) + b"\n")
-        digests[model] = pool.run_command("push", str(pool.directory / model)).split()[0]
-    limits = {"memory": "1MiB", "quota": {"rate": 1000}, "reserve": {"replicas": replica_count}}
-    models = [{"name": name, "approved_digests": [digest], **limits} for name, digest in digests.items()]
+    for model in mix:
+        (pool.directory / model.name).write_bytes(format_header(model) + b"\n")
+        digests[model] = pool.run_command("push", str(pool.directory / model.name)).split()[0]
+    limits = {"memory": "1MiB", "deadline": "1s", "quota": {"rate": 1000}}
+    models = [
+        {
+            "name": model.name,
+            "priority": model.priority,
+            "approved_digests": [digest],
+            "reserve": {"replicas": replica_count, "slots": replica_count * model.slots_per_worker},
+            **limits,
+        }
+        for model, digest in digests.items()
+    ]
     (pool.directory / "pool.json").write_text(json.dumps({"models": models}))
     pool.run_command("apply", "-f", str(pool.directory / "pool.json"))
     return digests
@@ -174,13 +210,15 @@ def main() -> None:
     parser.add_argument("installations", nargs="+", type=Path, help="trained outputs of bin/build, the newest last")
     parser.add_argument("--rate", type=float, default=140, help="requests per second to each worker")
     parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--mix", choices=MIXES, default="month-end")
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
         pool = Pool(options.installations[-1].resolve(), Path(stack.enter_context(tempfile.TemporaryDirectory())))
         sizes = [f"--workers={len(options.installations)}", "--worker-slots=8", "--worker-memory=1GiB"]
+        sizes.append(f"--worker-max-models={len(MIXES[options.mix])}")
         pool.run_command("up", "--empty", "--tls", "--controllers=1", "--gateways=1", *sizes)
         stack.callback(pool.run_command, "down")
-        digests = deploy_models(pool, len(options.installations))
+        digests = deploy_models(pool, MIXES[options.mix], len(options.installations))
         cluster = pool.directory / "cluster"
         nodes = [
             node for node in json.loads((cluster / "cluster.json").read_text())["nodes"] if node["role"] == "worker"
