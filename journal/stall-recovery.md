@@ -13,8 +13,8 @@ of a minute to come down.
 | The measurement is one more sample | 0.2% |
 | **The measurement replaces the mean** | 100% |
 
-`AdmissionTest.serviceTimeInflatedByAStallRecoversWithTheNextMeasurement` is this case. A gateway can still refuse a model for
-about a second after such a stall. Not tried: ignoring samples that overlap a pause of the worker.
+`AdmissionTest.serviceTimeInflatedByAStallRecoversWithTheNextMeasurement` is this case. A gateway then still refused a model for
+about a second after such a stall, which was [fixed later](bugs/refusals-after-stall.md).
 
 ## A stall of the whole machine
 

@@ -16,8 +16,9 @@ has reported that revision, or it is fenced. No message changes.
 **Cost:** Tokens of a share that is lost in that period are dropped, and return at the quota's rate. With idle lenders, 386
 requests of a burst of 600 were admitted after the partition, instead of 605.
 
-**Not examined:** Peers report the applied revision, not the stored one. A majority that crashes before it stores the change, and
-restarts cut off from the rest, could still refill at the previous rate.
+**A suspicion that was wrong:** Peers report the applied revision, not the stored one, so a majority that crashes before it stores the change seemed able to refill at the previous rate.
+But a restarted gateway has no lease, and so no share, until the leader or a gateway that has not restarted confirms that it has nothing newer.
+`QuotaContinuityTest.lendersThatRestartWithoutALoweredQuotaDoNotRefillAtThePreviousRate` shows that, and passed without any change.
 
 **Test:** `QuotaContinuityTest.aggregatorKeepsNoSurplusWhileItsLendersRefillUnderThePreviousQuota`. Its first version sent
 nothing to the lenders during the partition. It passed without the fix, and showed the cost above with it.

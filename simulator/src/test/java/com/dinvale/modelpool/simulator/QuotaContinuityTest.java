@@ -141,12 +141,7 @@ class QuotaContinuityTest {
         startPool(1000, 600);
         sendRequests(world.gateways.subList(0, 1), 1000, 2);
         List<GatewayNode> lenders = world.gateways.subList(1, 3);
-        IntConsumer changeBlocks = change -> world.nodes.stream()
-                .filter(node -> !lenders.contains(node))
-                .forEach(node -> lenders.forEach(lender -> {
-                    world.network.changeBlock(lender, node, change);
-                    world.network.changeBlock(node, lender, change);
-                }));
+        IntConsumer changeBlocks = change -> changeBlocksOfGroup(lenders, change);
         changeBlocks.accept(1);
         applyQuota(1, 600);
         // A lower rate applies from a bucket's last update, so the lenders keep their refill only after a request.
@@ -155,6 +150,38 @@ class QuotaContinuityTest {
         world.time.advanceBy(2 * SECOND);
 
         assertThat(sendRequests(world.gateways, 2000, 5)).isBetween(550, 610);
+    }
+
+    @Test
+    void lendersThatRestartWithoutALoweredQuotaDoNotRefillAtThePreviousRate() {
+        startPool(1000, 600);
+        sendRequests(world.gateways.subList(0, 1), 1000, 2);
+        List<GatewayNode> lenders = world.gateways.subList(1, 3);
+        lenders.forEach(lender -> lender.diskStalled = true);
+        applyQuota(1, 600);
+        IntConsumer changeBlocks = change -> changeBlocksOfGroup(lenders, change);
+        changeBlocks.accept(1);
+        for (GatewayNode lender : lenders) {
+            lender.killProcess();
+            lender.diskStalled = false;
+            lender.startProcess();
+        }
+        assertThat(lenders).allMatch(lender -> lender.getStoredPolicy().getModels(0).getQuotaRate() == 1000);
+        world.time.advanceBy(5 * SECOND);
+        assertThat(sendRequests(lenders, 2, 1)).isZero();
+        changeBlocks.accept(-1);
+        world.time.advanceBy(10 * SECOND);
+
+        assertThat(sendRequests(world.gateways, 2000, 5)).isBetween(1, 610);
+    }
+
+    private void changeBlocksOfGroup(List<GatewayNode> group, int change) {
+        world.nodes.stream()
+                .filter(node -> !group.contains(node))
+                .forEach(node -> group.forEach(member -> {
+                    world.network.changeBlock(member, node, change);
+                    world.network.changeBlock(node, member, change);
+                }));
     }
 
     @Test

@@ -195,6 +195,34 @@ class QuotaOverdraftTest {
         return decisions.deniedCount;
     }
 
+    /** The aggregator has the whole share of a second gateway. The third keeps its share for a burst, and stalls. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void stallOfALenderThatHasKeptItsShareRefusesNoCriticalRequestWithinTheQuota(long seed) {
+        World stalling = new World(seed, PlantedBug.NONE, null);
+        stalling.startGateways(3, MILLISECOND);
+        Operator operator = new Operator(stalling);
+        operator.applyPool(List.of(
+                operator.createModel(MODEL, 1200, 300).setPriority(Priority.CRITICAL).build()));
+        stalling.time.advanceBy(4 * SECOND);
+        GatewayNode aggregator = stalling.gateways.getFirst();
+        GatewayNode lender = stalling.gateways.getLast();
+        Decisions decisions = new Decisions();
+        for (int millis = -3000; millis < 1000; millis++) {
+            lender.setPaused(millis >= 0 && millis < 190);
+            // The lender's callers move to the aggregator when the stall begins.
+            boolean usesLender = millis > -2000 && millis < 0 && millis % 3 == 0;
+            (usesLender ? lender : aggregator).getQuotas().acquireToken(MODEL, false, decisions);
+            // With this burst, the traffic is still within the quota.
+            for (int index = 0; millis == -20 && index < 240; index++) {
+                aggregator.getQuotas().acquireToken(MODEL, false, decisions);
+            }
+            stalling.time.advanceBy(MILLISECOND);
+        }
+
+        assertThat(decisions.deniedCount).isZero();
+    }
+
     @Test
     void criticalModelWithinItsQuotaIsRarelyOverdrawnWithoutFaults() {
         startPool(Priority.CRITICAL);

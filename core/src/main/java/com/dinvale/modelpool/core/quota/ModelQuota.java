@@ -23,6 +23,7 @@ final class ModelQuota {
     private long backlogUntilNanos;
     private int overdraftCount;
     private int deferredDebtCount;
+    private long overdraftStartNanos;
     private long overdraftRenewalNanos = Long.MIN_VALUE;
 
     ModelQuota(PeerGroup peers, ModelShare share, Consumer<QuotaProtocol> roleListener, long nowNanos) {
@@ -180,12 +181,18 @@ final class ModelQuota {
      */
     private boolean takeOverdraft(long nowNanos) {
         if (nowNanos >= overdraftRenewalNanos) {
+            overdraftStartNanos = nowNanos;
             overdraftCount = peers.ownShare < 1 ? (int) share.getOwnCapacity() : 0;
         }
         overdraftRenewalNanos = nowNanos + Math.max(THRESHOLDS.recoveryNanos(), protocol.getRepaymentNanos(nowNanos));
-        boolean available = overdraftCount > 0;
-        overdraftCount -= available ? 1 : 0;
-        return available;
+        if (overdraftCount > 0) {
+            overdraftCount--;
+            return true;
+        }
+        // Every request is counted while the bucket is in debt, although its rate repays most of them.
+        return peers.ownShare < 1
+                && nowNanos - overdraftStartNanos < THRESHOLDS.contactNanos()
+                && protocol.estimateDebt(nowNanos) + 1 <= share.getOwnCapacity();
     }
 
     private void admitDuplicate(TokenCallback callback, long nowNanos) {

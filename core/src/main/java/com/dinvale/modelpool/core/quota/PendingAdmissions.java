@@ -57,6 +57,10 @@ final class PendingAdmissions {
         return count;
     }
 
+    int getUnconfirmedDebtCount() {
+        return unconfirmedDebtCount;
+    }
+
     void confirmDebt() {
         unconfirmedDebtCount = debtCount;
     }

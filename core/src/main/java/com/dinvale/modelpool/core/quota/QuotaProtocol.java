@@ -156,6 +156,12 @@ final class QuotaProtocol {
         return loan != null ? loan.borrower.getRepaymentNanos(nowNanos) : share.getRepaymentNanos(nowNanos);
     }
 
+    /** Returns the known debt of the quota in tokens, and this gateway's admissions that it may not include yet. */
+    double estimateDebt(long nowNanos) {
+        return share.getPolicy().getQuotaRate() * (double) getRepaymentNanos(nowNanos) / 1e9
+                + pending.getUnconfirmedDebtCount();
+    }
+
     /** After a refusal, asks the aggregator again, because a new quota may have ended its debt early. */
     void refreshDebt(long nowNanos) {
         if (loan != null
