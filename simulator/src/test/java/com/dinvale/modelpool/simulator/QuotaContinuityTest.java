@@ -166,7 +166,8 @@ class QuotaContinuityTest {
             lender.diskStalled = false;
             lender.startProcess();
         }
-        assertThat(lenders).allMatch(lender -> lender.getStoredPolicy().getModels(0).getQuotaRate() == 1000);
+        assertThat(lenders)
+                .allMatch(lender -> lender.getStoredPolicy().getModels(0).getQuotaRate() == 1000);
         world.time.advanceBy(5 * SECOND);
         assertThat(sendRequests(lenders, 2, 1)).isZero();
         changeBlocks.accept(-1);

@@ -202,8 +202,9 @@ class QuotaOverdraftTest {
         World stalling = new World(seed, PlantedBug.NONE, null);
         stalling.startGateways(3, MILLISECOND);
         Operator operator = new Operator(stalling);
-        operator.applyPool(List.of(
-                operator.createModel(MODEL, 1200, 300).setPriority(Priority.CRITICAL).build()));
+        operator.applyPool(List.of(operator.createModel(MODEL, 1200, 300)
+                .setPriority(Priority.CRITICAL)
+                .build()));
         stalling.time.advanceBy(4 * SECOND);
         GatewayNode aggregator = stalling.gateways.getFirst();
         GatewayNode lender = stalling.gateways.getLast();
