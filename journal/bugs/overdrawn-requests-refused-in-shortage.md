@@ -20,6 +20,9 @@ The table has four seeds of 20 s in virtual time, with 48,000 requests in all. E
 
 In the last row most of those requests are now shed or late instead, because the CPUs cannot serve them. The last column varies by about 15% between variants that should not differ.
 
+On real processes, `stalls` ran once with each build at scale 0.3 on 8 CPUs, cut to 35 s. That saturates the CPUs of every role. Of 31,632 receipts, 4,880 got `QUOTA_EXCEEDED` at fbe65a62, and 77 at d2714291.
+The receipts in time rose from 41.5% to 62.5%, but the later build has other changes too, and both runs violated P2 and P6.
+
 | Tried | Result |
 |---|---|
 | The whole usual wait for an exclusive slot | 4 and 5 refusals in the last two rows, and no fewer requests lost. Half of that wait already ended a part of an overdrawn flood as `DEADLINE` |
