@@ -16,6 +16,6 @@ Acknowledging a revocation of a digest once every worker has applied it was cons
 
 Gateways that are lost [one at a time](../gateway-replacement.md) no longer lead here. Where most are lost at once, `status` names the command (`LeaseAuthority.findWaitCause`), and a new gateway no longer lowers the survivors' shares.
 
-A fix is also possible, and was not built, for gateways that stop cleanly after their controllers and keep their disks. Such a disk could record that its id will never serve again without a leader, and the process with the new id could show that record.
+Gateways that keep their disks and [return under new ids](renamed-gateways.md) no longer lead here, unless their machines have rebooted.
 
 **Tests.** `GatewayMembershipTest.newGatewaysServeAfterMostOthersHaveCrashed`; `changeIsAcknowledgedAfterMostGatewaysHaveCrashed` and `changeIsAcknowledgedWhileMostDisksOfGatewaysStall` are expected to fail.

@@ -18,7 +18,12 @@
 
 **No fix is possible** for what remains.
 
-- A block-level clone of a gateway's disk starts on another machine, while the original is cut off. The leader receives the same messages as after a power failure of the original, when changes must resume without an operator.
+- A block-level clone of a gateway's disk starts on another machine, while the original is cut off. The leader receives the same messages as after a power failure of the original, when changes must resume without an operator. Treating another boot id as a new gateway would be safe, but see below for its cost.
 - The gateway's clocks stop, and its reply involves no clock that has kept running: the worker's has also stopped since their last round trip, or the reply needs no worker, as with metadata, 401 and 404. Its inputs equal those of a partition without a pause, in which it must use the rest of its lease. Only a quorum round for every request would differ. The excess is at most 4 s, and only while it reaches neither the leader nor a peer.
+
+**Tried: another boot id is a new gateway.** With an equal directory no longer enough, the test of the clone passed, and `processThatMovedWithItsDiskCounts` and
+`GatewayMembershipTest.successorOnAnotherMachineServes` failed. The socket id changes with every reboot and every new container. So each power cut of most gateways, and each
+restart of a single gateway's pod, would block revocations and withhold the quota shares until a forced removal. That trades a fault which needs an operator's clone for one
+which every ordinary reboot causes, so it was reverted.
 
 **Tests.** `DuplicateGatewayIdTest` and `StoppedClockTest` (one test of each is expected to fail), `GatewayCoordinatorTest`, `GatewayMembershipTest.successorOnAnotherMachineServes`, `BootTimeSchedulerTest`.

@@ -24,6 +24,18 @@ Recording each revision in the store was the alternative. A revocation must not 
 
 **No fix is possible** if no node that reaches the leader has the change. The nodes then see exactly what they would had it never been made. That takes old disks on a majority of the controllers, and lost disks on the gateways and on every worker, or the time until such a worker connects. The same holds for an unlisted node whose revision is from a term that the log has lost entirely, once a majority of the gateways has adopted the old history and the leader does not know that they began without state: it looks like a node of a copy of the cluster, which must not stop the original. P4 excludes a majority of old disks.
 
+**Why waiting for the workers, or for the store, is no fix either.** Either would close the time until such a worker connects only if the leader never
+served without an answer from a node that has the change.
+
+- Workers are not part of an acknowledgement, so any one of them may be the only holder, and the leader would have to wait for all that the old log lists. The holder
+  may also have joined after the snapshot, so that the log does not list it. Even that wait is therefore unsafe, and one worker that has left would block every start.
+- Making the workers part of the acknowledgement needs a fenced set of workers, like that of the gateways. Changes would then stop whenever half of the workers fail, and
+  every change in the size of the pool would wait for a fence.
+- A revision in the store proves something only if no change is acknowledged without it, and no start happens without it. A revocation would then fail while the store is
+  down. Without both waits, the store is one more witness that may be absent.
+
+Each of these adds a set of disks that must be lost too, and none changes the execution in which all of them are old.
+
 **The admin API** used to show the old pool until a gateway connected, so a backup or `artifacts gc` could rely on it. Reads, deletions of artifacts and changes of members now wait for the verification, and get 503 after 7 s. The gateways, the status, the events and the store's address stay readable, under that log's tokens, so that an operator can remove gateways. The cost: no backup can be saved in that state.
 
 **Tests.** `RollbackTest`, `RollbackDetectorTest`, `RecoveryRuleTest`, `PolicyStoreTest`, `GatewayCoordinatorTest`.

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -197,9 +198,18 @@ final class RollbackDetector {
     }
 
     private void recordConfirmation(NodeHello hello, PolicyVersion version) {
-        confirmedIds.add(hello.getNodeId());
+        // A gateway may have taken over the directory of one with another id.
+        List<String> ids = Stream.concat(
+                        Stream.of(hello.getNodeId()),
+                        listVoters().stream()
+                                .filter(voter -> voter.getStorageId() != 0
+                                        && voter.getStorageId()
+                                                == hello.getGateway().getStorageId())
+                                .map(GatewayMember::getId))
+                .toList();
+        confirmedIds.addAll(ids);
         if (version.getRevision() != 0 && (hello.getCaughtUp() || hello.getResumed())) {
-            statefulIds.add(hello.getNodeId());
+            statefulIds.addAll(ids);
         }
         if (isConfirmedByMajority()) {
             firstCheck.complete(null);

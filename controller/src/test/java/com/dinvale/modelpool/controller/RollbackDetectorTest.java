@@ -11,7 +11,6 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.core.VirtualScheduler;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -231,7 +230,6 @@ class RollbackDetectorTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "rollback-after-gateway-restart.md", message = "verification by a renamed gateway")
     void gatewayWithItsOwnDiskVerifiesTheHistoryUnderANewId() {
         RollbackDetector detector = createDetector(
                 Policy.newBuilder().addGateways(MEMBER.toBuilder().setStorageId(1)));

@@ -79,6 +79,55 @@ class RollbackTest {
         }
     }
 
+    @Test
+    void workerThatMissedAForcedRestoreStopsTheLeader(@TempDir Path directory) throws IOException {
+        try (ControllerFixture fixture =
+                new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 1))) {
+            TestCluster cluster = fixture.cluster;
+            fixture.writeValue(1);
+            fixture.saveDisk("controller-0", directory.resolve("old"));
+            long revision = fixture.writeValue(2);
+            TestCluster.waitUntil("the worker to store its revision", () -> readWorkerRevision(fixture) >= revision);
+            loseChange(fixture, directory.resolve("old"));
+            cluster.restartNode("gateway-0", true);
+            fixture.writeValue(3);
+            cluster.runCommand("snapshot", "restore", "--force").requireSuccess();
+
+            cluster.getProcesses().startNode("worker-0", false);
+
+            TestCluster.waitUntil(
+                    "the dropped change to be noticed",
+                    () -> cluster.getAdminClient()
+                            .sendRequest("GET", "/v1/pool", null)
+                            .body()
+                            .contains("which a forced restore has dropped"));
+            fixture.killNodes(List.of("worker-0"));
+            cluster.restartNode("worker-0", true);
+            fixture.assertValueEverywhere(3);
+        }
+    }
+
+    @Test
+    void gatewaysThatReturnUnderNewIdsReplaceTheirPredecessors(@TempDir Path directory) {
+        try (ControllerFixture fixture = new ControllerFixture(directory, ClusterSpec.createSmall(1, 2, 1))) {
+            List<String> gatewayIds = List.of("gateway-0", "gateway-1");
+            fixture.writeValue(1);
+            fixture.killNodes(fixture.getIds());
+            fixture.killNodes(gatewayIds);
+
+            fixture.startNodes(fixture.getIds());
+            gatewayIds.forEach(id -> fixture.startWithOption(id, "--id", "renamed-" + id));
+
+            fixture.writeValue(2);
+            TestCluster.waitUntil(
+                    "the new ids to replace the earlier ones",
+                    () -> fixture.getClient("controller-0")
+                            .getJson("/v1/gateways")
+                            .findValuesAsString("id")
+                            .equals(List.of("renamed-gateway-0", "renamed-gateway-1")));
+        }
+    }
+
     private static long readWorkerRevision(ControllerFixture fixture) {
         try {
             return StateFiles.readMessage(

@@ -26,7 +26,20 @@ final class GatewayRecord {
     /** Returns the record of the process that {@code member} stands for, or of its successor. */
     static @Nullable GatewayRecord findRecord(Map<String, GatewayRecord> records, GatewayMember member) {
         GatewayRecord record = records.get(member.getId());
-        return record != null && GatewayMembers.matchesSender(member, record.latest) ? record : null;
+        if (record != null) {
+            return GatewayMembers.matchesSender(member, record.latest) ? record : null;
+        }
+        for (GatewayRecord other : records.values()) {
+            if (other.isRenamedFrom(member.getId(), member.getStorageId())) {
+                return other;
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether the incarnation has taken over the directory {@code storageId} of the gateway {@code gatewayId}. */
+    boolean isRenamedFrom(String gatewayId, long storageId) {
+        return latest.getFormerId().equals(gatewayId) && storageId != 0 && latest.getStorageId() == storageId;
     }
 
     void recordReport(LeaseRequestMessage report, long nowNanos, long fencedRevision) {

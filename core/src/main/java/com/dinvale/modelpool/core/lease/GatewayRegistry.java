@@ -194,6 +194,11 @@ final class GatewayRegistry {
         for (Map.Entry<String, GatewayRecord> entry : records.entrySet()) {
             GatewayMember known = members.get(entry.getKey());
             GatewayRecord record = entry.getValue();
+            GatewayMember former = members.get(record.latest.getFormerId());
+            if (former != null && isLive(record) && record.equals(GatewayRecord.findRecord(records, former))) {
+                // One change replaces the entry, so that the process never has two votes.
+                known = members.remove(former.getId());
+            }
             if (known == null ? canRegister(record, members.size()) : isLive(record)) {
                 // A share that is granted while no change can be fenced only lowers those of the others.
                 boolean promoted = !hasVoter || (known != null && canFence);

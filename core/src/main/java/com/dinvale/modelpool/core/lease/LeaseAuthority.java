@@ -125,6 +125,10 @@ public final class LeaseAuthority {
         if (record == null || record.latest.getIncarnation() != report.getIncarnation()) {
             record = new GatewayRecord(report);
             records.put(gatewayId, record);
+            GatewayRecord former = records.get(report.getFormerId());
+            if (former != null && record.isRenamedFrom(report.getFormerId(), former.latest.getStorageId())) {
+                records.remove(report.getFormerId());
+            }
         }
         record.recordReport(report, clock.getNanos(), log.getFencedRevision());
         if (report.getProbe().getTerm() == log.getTerm()) {

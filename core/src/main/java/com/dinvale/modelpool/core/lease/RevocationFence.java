@@ -144,7 +144,9 @@ final class RevocationFence {
     private long getLastContactNanos(GatewayRecord witness, List<GatewayMember> members) {
         long contactNanos = termStartNanos;
         for (GatewayMember member : members) {
-            GatewayRecord record = records.get(member.getId());
+            GatewayRecord record = records.containsKey(member.getId())
+                    ? records.get(member.getId())
+                    : GatewayRecord.findRecord(records, member);
             contactNanos = Math.max(contactNanos, record == null ? 0 : record.lastHeardNanos);
             contactNanos = Math.max(contactNanos, witness.getLastContactNanos(member.getId()));
         }

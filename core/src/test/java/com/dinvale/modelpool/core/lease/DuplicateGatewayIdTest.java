@@ -96,6 +96,32 @@ class DuplicateGatewayIdTest implements PolicyLog {
         assertThat(fencedRevision).isGreaterThan(REVOKING_REVISION);
     }
 
+    @ParameterizedTest
+    @CsvSource({"gateway, 1, true", "gateway, 2, false", "'', 1, false"})
+    void processWithAnotherIdCountsOnlyIfItHasTakenOverTheDirectory(
+            String formerId, long storageId, boolean expectedFence) {
+        clock.scheduleRepeating(
+                SECOND / 10,
+                () -> authority.onReport(
+                        "renamed",
+                        LeaseRequestMessage.newBuilder()
+                                .setIncarnation(2)
+                                .setFormerId(formerId)
+                                .setLinkAddress("second:1")
+                                .setStorageId(storageId)
+                                .setSocketId(2)
+                                .setAppliedRevision(policy.getRevision())
+                                .setProbe(lastProbe)
+                                .build()));
+
+        clock.advanceBy(10 * SECOND);
+
+        assertThat(fencedRevision > REVOKING_REVISION).isEqualTo(expectedFence);
+        assertThat(GatewayMembers.listVoters(policy.getGatewaysList()))
+                .extracting(GatewayMember::getId)
+                .containsExactly(expectedFence ? "renamed" : "gateway");
+    }
+
     @Test
     void processWithTheSameSocketAndAnEmptyDiskCounts() {
         runProcess("first:1", 2, 1);

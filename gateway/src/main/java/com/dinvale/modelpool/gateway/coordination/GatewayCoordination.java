@@ -68,6 +68,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     private final RoutingBackend backend;
     private final NodeHello hello;
     private final String zone;
+    private final String formerId;
     private final PolicyStore store;
     private final Executor loop;
     private final GatewayMesh mesh;
@@ -96,7 +97,11 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                 this::isLinkWorking);
         loop = transport.getLoop();
         zone = settings.zone();
-        store = new PolicyStore(settings.dataDirectory().resolve("policy-" + settings.id()));
+        GatewayDirectories directories = new GatewayDirectories(settings.dataDirectory(), settings.id());
+        formerId = directories.takeOverDirectories();
+        store = new PolicyStore(directories.getPolicyDirectory());
+        directories.recordMount();
+        long socketId = SocketIds.computeSocketId(settings.getListenAddress(mesh.getPort()));
         String linkAddress = settings.getAdvertisedAddress(mesh.getPort()).toString();
         hello = NodeHello.newBuilder()
                 .setNodeId(settings.id())
@@ -106,7 +111,8 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                         .setReadsSplitUpdates(true)
                         .setLinkAddress(linkAddress)
                         .setStorageId(store.getStorageId())
-                        .setSocketId(SocketIds.computeSocketId(settings.getListenAddress(mesh.getPort())))
+                        // Two processes must not stand for one entry, one by its directory and one by its socket.
+                        .setSocketId(directories.wasRenamed() ? -socketId : socketId)
                         .setGrpcAddress(settings.getAdvertisedAddress(grpcPort).toString())
                         .setHttpAddress(settings.getAdvertisedAddress(settings.httpPort())
                                 .toString()))
@@ -125,11 +131,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         coordinator = core.getCoordinator();
         slowDetector = core.getSlowDetector();
         backend = new RoutingBackend(transport, core.getRouter(), this::reportDemand);
-        usage = new UsageUplink(
-                settings.dataDirectory().resolve("usage-" + settings.id()),
-                hello.getIncarnation(),
-                loop,
-                this::reportUsage);
+        usage = new UsageUplink(directories.getUsageDirectory(), hello.getIncarnation(), loop, this::reportUsage);
         coordinator.awaitLeader();
         leaderLink = new LeaderLink(transport, controllers, new LeaderListener());
     }
@@ -276,6 +278,9 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     private final class CoreHost implements GatewayCore.Host<ByteBuf>, ByteBufPayloads {
         @Override
         public void sendToLeader(NodeMessage.Builder message) {
+            if (message.hasLease() && !formerId.isEmpty()) {
+                message.getLeaseBuilder().setFormerId(formerId);
+            }
             leaderLink.send(message);
         }
 

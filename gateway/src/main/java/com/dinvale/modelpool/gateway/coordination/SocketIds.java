@@ -17,11 +17,14 @@ final class SocketIds {
 
     private SocketIds() {}
 
+    static String readBootId() throws IOException {
+        return Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+    }
+
     /** Returns a value that only processes with this kernel and network namespace get for {@code address}; 0 if unknown. */
     static long computeSocketId(Address address) {
         try {
-            String identity = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"))
-                    + Files.readSymbolicLink(Path.of("/proc/self/ns/net")) + " " + address;
+            String identity = readBootId() + Files.readSymbolicLink(Path.of("/proc/self/ns/net")) + " " + address;
             return ByteBuffer.wrap(Digests.createSha256().digest(identity.getBytes(UTF_8)))
                     .getLong();
         } catch (IOException e) {

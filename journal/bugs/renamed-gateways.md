@@ -1,0 +1,24 @@
+# Gateways that returned under new ids served nothing
+
+**Status: fixed on a machine that has not rebooted.** Found by the project's own review, and shown by a model-run check of durability.
+
+**Symptom.** The controller and then both gateways stopped, and all returned with their data directories, the gateways under new ids. Every request got
+`POLICY_STALE` until the old ids were removed by force.
+
+**Cause.** A gateway's files are in a subdirectory that is named after its id, so the new process had an empty disk. The leader
+[waits for a majority of the listed gateways](rollback-after-gateway-restart.md) after a restart of the controllers.
+
+**Fix.** A new id takes over the only subdirectory, if it can lock it (`GatewayDirectories`). That also keeps its unsent usage reports. The leader counts the disk
+for the verification, lets the process confirm fences for the earlier entry, and replaces that entry in one change. If the earlier id returns, it has another socket id,
+so that it does not stand for the same entry.
+
+Only verifying the history was rejected: the pool would serve, but changes and the quota shares would still wait for the old ids.
+
+**Why not after a reboot.** The first design took over any directory. A cloned virtual machine with a new id, which is safe today, would then have confirmed revocations
+for its running original. So the directory records the kernel and the device that last used it, and only there does its lock prove an exit.
+
+**What remains.** After a reboot, or if the new process exits before it is registered, the old ids need a forced removal as before. So do gateways that are simply gone.
+Not waiting for those would serve a revoked key whenever most controllers have old disks, which for a single controller is one disk.
+
+**Tests.** `GatewayDirectoriesTest`, `RollbackDetectorTest.gatewayWithItsOwnDiskVerifiesTheHistoryUnderANewId`,
+`DuplicateGatewayIdTest.processWithAnotherIdCountsOnlyIfItHasTakenOverTheDirectory`, `RollbackTest.gatewaysThatReturnUnderNewIdsReplaceTheirPredecessors`.
