@@ -12,6 +12,10 @@
 | A worker that exited on SIGTERM was `lost` | Its last report was ignored | It has `left`; the metric still counts it as lost | `PlannerReserveTest` |
 | `measure` sent a `BYTES` tensor to every model | It never read the metadata | Its random inputs follow the signature | `RandomInputsTest` |
 
-With strictly sequential requests, a gateway kept using the replica that answered last, also if another was twice as fast. A replica counts as slow only against its peers' samples, and the others had none.
-While a model has no attempt in flight, a gateway now tries each replica that it has never used. `SlowReplicaTest.sequentialRequestsMoveToAFasterReplica` and `sequentialRequestsReturnFromASlowerReplicaThatWasTriedLast` show it.
-Preferring unused replicas under concurrent requests too was tried first, and failed three tests of bursts and of locality.
+**Open.** With strictly sequential requests, a gateway keeps using the replica that answered last, also if another is twice as fast.
+A replica counts as slow only against its peers' samples, and the others then have none. `SlowReplicaTest.sequentialRequestsMoveToAFasterReplica` is expected to fail.
+A replica that slows down later is left, because it is compared with the earlier samples.
+
+**Tried, and reverted** (d492baef): a gateway tries each replica that it has never used, while the model has no attempt in flight. That test then passed. But `PlannerScenarioTest.slowMachinesGetEveryLoadAndReplacementAtOnce`
+counted 77 loads of the surge instead of over 80, and the cause was not traced. Preferring unused replicas under concurrent requests too failed three tests of bursts and of locality.
+Trying a second replica only while exactly one has been used would change less, and was not built.

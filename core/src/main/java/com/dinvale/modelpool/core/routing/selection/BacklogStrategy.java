@@ -26,9 +26,6 @@ sealed class BacklogStrategy implements DispatchStrategy permits SubsetStrategy 
     private final SequencedSet<Replica> idleReplicas = new LinkedHashSet<>();
     private final SequencedSet<Replica> shallowReplicas = new LinkedHashSet<>();
 
-    /** Sequential requests try each once, because a slow replica is recognized only by its peers' service times. */
-    private final SequencedSet<Replica> unusedReplicas = new LinkedHashSet<>();
-
     BacklogStrategy(ModelContext model) {
         this.model = model;
     }
@@ -37,9 +34,6 @@ sealed class BacklogStrategy implements DispatchStrategy permits SubsetStrategy 
     public void addReplica(Replica replica) {
         replicas.add(replica);
         idleReplicas.add(replica);
-        if (!replica.wasUsed()) {
-            unusedReplicas.add(replica);
-        }
         if (replica.slots.reserved()) {
             reservedReplicas.add(replica);
         }
@@ -50,7 +44,6 @@ sealed class BacklogStrategy implements DispatchStrategy permits SubsetStrategy 
         replicas.remove(replica);
         reservedReplicas.remove(replica);
         backlogs.remove(replica);
-        unusedReplicas.remove(replica);
         idleReplicas.remove(replica);
         shallowReplicas.remove(replica);
     }
@@ -64,12 +57,7 @@ sealed class BacklogStrategy implements DispatchStrategy permits SubsetStrategy 
                 return reserved;
             }
         }
-        Target best = unusedReplicas.isEmpty() || model.getInFlightCount() > 0
-                ? null
-                : selectFirst(unusedReplicas.reversed(), criteria, nowNanos);
-        if (best == null || !best.isIdle()) {
-            best = Target.selectBetter(selectFirst(idleReplicas.reversed(), criteria, nowNanos), best);
-        }
+        Target best = selectFirst(idleReplicas.reversed(), criteria, nowNanos);
         if (best == null || !best.isIdle()) {
             best = Target.selectBetter(selectFirst(shallowReplicas.reversed(), criteria, nowNanos), best);
             best = Target.selectBetter(sampleReplicas(replicas, criteria, nowNanos, model.gateway.random), best);
@@ -148,7 +136,6 @@ sealed class BacklogStrategy implements DispatchStrategy permits SubsetStrategy 
                     replica, new ForeignBacklog(Math.max(0, report.backlog() - replica.getInFlightCount()), nowNanos));
         }
         Target target = createTarget(replica, nowNanos);
-        unusedReplicas.remove(replica);
         idleReplicas.remove(replica);
         shallowReplicas.remove(replica);
         if (target.isIdle()) {

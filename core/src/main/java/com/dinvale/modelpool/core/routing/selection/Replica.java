@@ -52,7 +52,6 @@ public final class Replica {
     private final int[] attemptCounts;
 
     private int inFlightCount;
-    private boolean used;
     private int backoffRank;
     private long backoffEndNanos;
 
@@ -109,11 +108,6 @@ public final class Replica {
         return health.isSlow() ? model.serviceTime.getMeanNanos() : 0;
     }
 
-    /** Whether this gateway has ever sent it an attempt. */
-    boolean wasUsed() {
-        return used;
-    }
-
     int getInFlightCount() {
         return inFlightCount;
     }
@@ -130,7 +124,6 @@ public final class Replica {
     void addAttemptCount(int slotIndex, int change) {
         attemptCounts[slotIndex] += change;
         inFlightCount += change;
-        used = true;
         workerUse.sharedAttemptCount += slotIndex >= slots.exclusiveCount ? change : 0;
         model.addInFlightCount(change);
     }
