@@ -80,4 +80,4 @@ With a set for each of the three roles, the generator's CPUs were idle for 30% o
 | C2 after 6,000 calls in synthetic model processes | 196 µs against 248, but their compilers took 64 µs instead of 3 |
 | Huge pages and 4 MiB of young space in model processes | 303 µs against 320, for several MiB in each process |
 
-Leaving out the start notices of 1 ms models was not built, because gateways detect a stopped worker by them.
+Gateways detect a stopped worker by its start notices, so those of short requests are [delayed instead of left out](request-cost.md#the-delayed-start-notice).

@@ -140,3 +140,84 @@ Without speculation, the third row is 5% slower. A model process gains 28% from 
 
 Profiles cost a worker with few requests 30%. To avoid that, I replayed a longer training run: a method that the training has compiled then starts at C1's tier without profiles, and
 `Tier2ProfileDelayFactor` delays its profiling. At 140 requests/s that was as fast as no profiles, but small methods reached C2 within a minute, for 1.8 s more in the compilers, and each start compiled 1,500 methods eagerly. It was not kept.
+
+## Trying to halve the cost in `ledger-scale`
+
+At scale 0.25, the workers used 8.5 cores and the model processes 6.7, for about 21,000 results a second. The goal was half of that. **It is missed: the changes below gain 4 to 8%.**
+The figures of this section are from virtual machines with AMD EPYC cores, which other work kept busy.
+
+### The floor
+
+| For one small request that starts at once | Worker | Model process |
+|---|---|---|
+| Wake-ups | 2: the dispatch and the result | 1, and 1 more for a model that waits |
+| System calls | 6: a wait, a read and a write for each wake-up | 4: `poll`, `recv`, the thread's CPU clock and `send`; and the wait |
+| Copies of the input | 4: from the socket, the decryption, to the write buffer, to the socket | 1 |
+| Above that, in 0.5.0 | A start notice; `schedstat` opened for each late dispatch; probes and preemptions | The wake-ups of probes and preemptions |
+
+So the path was within a few calls of its floor. What makes it expensive is that every wake-up finds cold caches. A C program that makes only a model process's system calls takes 45 to 65 µs
+per request, beside model processes that take 160 to 200 µs. In a worker whose code C2 has compiled, a request takes about 220 µs: 44% in the kernel, 39% in Java, and 16% in BoringSSL, the C library and the JVM.
+Halving a worker's cost would thus leave almost nothing for its own code.
+
+In the surge of the full scenario, the workers' loops used 6.2 cores, their compilers 0.9, and their I/O threads 0.5. The request threads of 414 model processes used 4.0, their main threads 0.8, and their compilers 0.3.
+Half of the request threads' time was in processes that used under 2% of a core, whose code stays in C1.
+
+### What was changed
+
+| Change | Measurement | Gain |
+|---|---|---|
+| A short request's result replaces its start notice | `request_cost.py --mix ledger --rate 350`, two workers each, last third | 256 and 259 µs to 246 and 244 in the worker; 1.95 messages per result to 1.27 |
+| The slot scheduler skips idle replicas that have a share, and adds their credit when they return | Not separable from the noise with seven models | Its scans were about 6% of the loop in the scenario's profile |
+| Tensors and frames use only a few absolute methods of `ByteBuffer`, and no `clone` | Four or five processes each at 200 requests/s, the last quarter of two runs | 189 to 181 µs and 161 to 156 in the model process, and 197 to 164 and 176 to 162 in the quarter before; a fifth less compilation |
+| Unless slots are bound to CPUs, the first idle thread gets a request. A resumption does not wake a thread that is going to wake anyway | Not measured by themselves | |
+
+All of them together, against the same commit without them:
+
+| | Without | With |
+|---|---|---|
+| `ledger-scale` at scale 0.035 for 40 s, both at once on eight CPUs each, two runs: cores of the workers | 1.65, 1.68 | 1.59, 1.57 |
+| Cores of the model processes | 1.26, 1.42 | 1.21, 1.30 |
+| A gateway's µs per attempt | 499, 503 | 489, 490 |
+| Receipts in time | 99.93%, 98.84% | **99.38%**, 99.31% |
+| Fast models in time | 97.0%, 94.0% | **95.5%, 93.1%** |
+| Shared models in time | 90.0%, 80.9% | **85.2%, 80.1%** |
+| `request_cost.py --rate 25` against 0.5.0, two workers each, last third: worker, µs | 1,157, 1,128 | 1,161, 1,145 |
+| The same: model processes, µs | 385, 378 | 351, 365 |
+
+The scenario overloads eight CPUs, and its shares differ more between the two runs than between the variants. But they were lower with the changes in five of six pairs, and in an earlier pair of runs beside unequal other load. So I compared a 1 ms model with a deadline of 50 ms in virtual time, over ten seeds.
+With three patterns of stalls, it missed 0, 0.008 and 0.214% with every start notice, and 0, 0.014 and 0.195% without. That shows no clear loss, but does not exclude one on real hosts.
+
+### The delayed start notice
+
+A dispatch names how long the worker may delay its notice: the upper bound of the service time and 1 ms, but at most a sixteenth of the request's remaining time, and at most 16 ms. The gateway extends its timeout by as much, so it notices a
+stopped worker that much later. Only models whose cost is about half of that limit or less get a delay, and an unproven version gets none. Every reply other than a result is still preceded by the notice, so the rules for crashes are unchanged.
+
+My first version also delayed the notice of a dispatch that had arrived late. With event loops that lack CPU time, the critical model of `CpuShortageTest` then missed 0.51% instead of 0.40% over twelve seeds, because that notice is also the
+earliest report of the worker's pressure. Giving the round-trip estimate its lost sample back did not help. A late dispatch now gets its notice at once, and the model misses 0.38%.
+
+### Tried without a gain
+
+| Model process at 100 to 200 requests/s | µs per request; unchanged | Cost |
+|---|---|---|
+| Deeper inlining in C1 | 177; 185 | 0.3 s more compilation, and 7 MiB |
+| Less inlining in C1, or none | 205 to 297; 198 | |
+| C1 without any counters | 179; 185 | No intrinsic for hashing |
+| Huge pages | 181; 185 | 2.4 MiB |
+| Only C2, after 300 calls | 118; 185 | 1.1 s more and 15 MiB, which pays after about 16,000 requests |
+| C2 for the request loop's root method alone, with everything inlined | 220; 169 | The path exceeds the size of one compilation, and the rest keeps C1's slow profiles. 12 MiB |
+
+| Worker at 450 requests/s for 75 s | CPU time with its compilers, s; unchanged: 14.4 | Last fifth, µs; unchanged: 227 |
+|---|---|---|
+| C2 after 1,500 calls instead of 6,000 | 14.5 | 224 |
+| Also without C2's loop optimizations | 14.3 | 230 |
+| Also with the default limits of inlining | 18.5 | 223 |
+
+In another run, shallower inlining, replaying the training's profiles, and C1 alone left the last fifth at 323, 294 and 423 µs, against 287. Of 901 compilations by C2, only 47 were discarded after a trap, so fewer traps would save little.
+
+Links that call BoringSSL without Netty's pipeline were not built. The profile puts those layers at 5 to 8% of a worker's loop, not at the fifth that I had estimated above. Pipes or shared memory in place of the Unix sockets would save
+the `poll` and the socket buffers, about a tenth of a model process's time, but no wake-up.
+
+### What stands in the way
+
+The cost is the number of wake-ups times the code that each one runs, and one process for each model keeps its own copy of that code. The changes that would halve it are a model process whose request path is compiled ahead of time and shared between
+processes, which Java 25 cannot do, or several requests for each wake-up, which at 550 requests/s for each worker costs a 1 ms model more latency and slot time than its own computation.

@@ -183,7 +183,7 @@ public record TensorBatch(List<Tensor> tensors, List<String> outputNames, ByteBu
     }
 
     private static int readNameLength(ByteBuffer source, int offset) {
-        return (source.get(offset) & 0xff) | (source.get(offset + 1) & 0xff) << Byte.SIZE;
+        return (source.get(offset) & 0xff) | ((source.get(offset + 1) & 0xff) << Byte.SIZE);
     }
 
     private static String readName(ByteBuffer source, int offset, int byteCount, String expected) {
