@@ -1,17 +1,32 @@
-# Cancelled calls on hundreds of connections exhaust the heap of a gateway or a proxy
+# Cancelled calls on hundreds of connections exhausted the heap of a gateway or a proxy
 
 **Found by** an independent model-run load test on a 32-core machine.
 
-**Symptom.** 900 connections each keep opening a `ModelStreamInfer` stream, sending 50 requests of 10 bytes for a bulk model, and cancelling it. The gateway, on two CPUs, exits with
-`OutOfMemoryError` after 15 to 35 s (5 of 5 runs). The proxy exits or hangs (6 of 6), also with cancelled unary calls. Both survive 90 connections, and the same load without cancellations.
+**Symptom.** 900 connections each keep opening a `ModelStreamInfer` stream, sending 50 requests of 10 bytes for a bulk model, and cancelling it. The gateway, on two CPUs, exited with
+`OutOfMemoryError` after 15 to 35 s (5 of 5 runs). The proxy exited or hung (6 of 6), also with cancelled unary calls. Both survived 90 connections, and the same load without cancellations.
 
-**Cause.** A cancellation releases a call's limits at once, while queued work still refers to the call. In the gateway, 534,000 refusals waited in the pipe from the routing loop.
-In the proxy, 372,000 `RoutedCall`s were live beside 8,210 attempts; what holds them was not traced.
+**Cause.** A cancellation released a call's limits at once, while queued work still referred to the call, and one loop iteration could start millions of calls. In the gateway, 534,000 refusals waited in the pipe from
+the routing loop. A call that was cancelled before its refusal did not count towards throttling. In the proxy, 372,000 calls had ended, but `CallerChannel` listed them until the iteration's end, to check their uploads.
 
 **Failed attempts.** Each was run against that load, changed nothing, and was removed.
 
-- Gateway (commit 8d1d5388): a backlog in the pipe from the routing loop also stops the reads. The same 534,000 refusals waited. A connection is throttled only after a read, and one read
-  can start about a thousand calls, so one iteration over 900 connections is probably enough. The check would have to precede the read, or a cancelled call would have to keep its place in the limit on streams.
-- Proxy: a cancelled call keeps its heap reservation until the router's loop has run the cancellation, and the refreshes of a model's profile are coalesced. So the calls are probably retained after their cancellation.
+- Gateway (commit 8d1d5388): a backlog in the pipe from the routing loop also stops the reads. A connection is throttled only after a read, so one iteration over 900 connections was enough.
+- Proxy: a cancelled call keeps its heap reservation until the router's loop has run the cancellation. That list held the calls for longer.
 
-**Test.** None yet. It takes eight CPUs and hundreds of connections.
+**Fix.**
+
+- `Http2ServerConnection` counts a cancelled stream, and each request in it, against the limits on streams until a task has passed through every queue that may refer to it. In the gateway those are the pipes to and from the
+  routing loop, and in the proxy the shards' loops.
+- A cancellation counts as a refusal for the `ReadScheduler`, which also [bounds a read before it begins](../starved-gateway.md#short-reads).
+- The proxy forgets an upload when it ends. It opens no stream on a connection to a gateway that has 4 MiB of unwritten headers and resets, which flow control does not bound.
+
+**Result.** In 20 s of that load on eight CPUs of a 32-core VM, one run each, these shares of another client's receipts missed 180 ms.
+
+| Flooded process | Before | After |
+|---|---|---|
+| Gateway | 77%; it stopped answering after 4 s | CANCELGW |
+| Proxy | 96%; it stopped answering at once | 11%, all in the first 4 s |
+
+The proxy's remaining misses were not traced. New connections share its accepting thread with the flood, and its code for a refusal is not compiled yet.
+
+**Tests.** `ContainmentTest.cancelledRequestsCountAsStreamsUntilTheRoutingLoopHasReleasedThem` and `ProxyStreamTest.cancelledRequestsCountAsStreamsUntilEveryShardHasReleasedThem`.
