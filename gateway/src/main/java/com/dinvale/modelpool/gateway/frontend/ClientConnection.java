@@ -353,7 +353,7 @@ final class ClientConnection implements Executor {
         if (refusalRead || uploadRead || loop.readScheduler.isBackedUp()) {
             scheduleNextRead(getNanos());
         } else {
-            maxReadBytes = ReadScheduler.adjustReadBytes(maxReadBytes, /* readNanos= */ 0, ReadKind.FLOOD);
+            maxReadBytes = ReadScheduler.adjustReadBytes(maxReadBytes, /* readNanos= */ 0);
         }
     }
 
@@ -366,7 +366,7 @@ final class ClientConnection implements Executor {
         // A pipelined request is decoded without a read.
         if (startNanos != timedReadNanos) {
             timedReadNanos = startNanos;
-            maxReadBytes = ReadScheduler.adjustReadBytes(maxReadBytes, upload ? 0 : nowNanos - startNanos, kind);
+            maxReadBytes = ReadScheduler.adjustReadBytes(maxReadBytes, upload ? 0 : nowNanos - startNanos);
         }
         if (!throttled && !moving && !isExempt(nowNanos)) {
             loop.readScheduler.recordRead(this, kind, nowNanos);

@@ -23,14 +23,14 @@ final class ReadScheduler {
     /** Each kind of connection waits in a queue of its own. */
     enum ReadKind {
         /** The connection also has critical calls, but too few to be exempt. */
-        MIXED(8),
+        MIXED(4),
 
         /** An upload needs many reads, and must not wait for every flooding connection each time. */
         UPLOAD(1),
 
         FLOOD(1);
 
-        /** The relative duration of a read. With short ones, Linux keeps the socket's buffer too small to show a backlog. */
+        /** The relative number of connections that resume per iteration. */
         private final int weight;
 
         ReadKind(int weight) {
@@ -69,8 +69,8 @@ final class ReadScheduler {
     }
 
     /** Returns the limit of the read that follows one of {@code readNanos}, whose limit was {@code limitBytes}. */
-    static int adjustReadBytes(int limitBytes, long readNanos, ReadKind kind) {
-        int nextBytes = readNanos > kind.weight * TARGET_READ_NANOS ? limitBytes / 2 : limitBytes + limitBytes / 2;
+    static int adjustReadBytes(int limitBytes, long readNanos) {
+        int nextBytes = readNanos > TARGET_READ_NANOS ? limitBytes / 2 : limitBytes + limitBytes / 2;
         return Math.clamp(nextBytes, MIN_ADJUSTED_READ_BYTES, ArrivalTimes.MAX_READ_BYTES);
     }
 
@@ -119,9 +119,9 @@ final class ReadScheduler {
         }
         resumeCount = overBudget ? Math.max(1, resumeCount / 2) : Math.min(resumeCount + 1, MAX_RESUME_COUNT);
         endScheduled = false;
-        for (SequencedSet<ClientConnection> throttled : queues.values()) {
-            resumeConnections(throttled);
-            endScheduled |= !throttled.isEmpty();
+        for (Map.Entry<ReadKind, SequencedSet<ClientConnection>> queue : queues.entrySet()) {
+            resumeConnections(queue.getValue(), resumeCount * queue.getKey().weight);
+            endScheduled |= !queue.getValue().isEmpty();
         }
         timing = false;
         overBudget = false;
@@ -131,8 +131,8 @@ final class ReadScheduler {
         }
     }
 
-    private void resumeConnections(SequencedSet<ClientConnection> throttled) {
-        for (int count = 0; count < resumeCount && !throttled.isEmpty(); count++) {
+    private static void resumeConnections(SequencedSet<ClientConnection> throttled, int maxCount) {
+        for (int count = 0; count < maxCount && !throttled.isEmpty(); count++) {
             throttled.removeFirst().setThrottled(false);
         }
     }
