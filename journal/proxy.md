@@ -145,3 +145,21 @@ generator must not get slower, so the port was dropped. The gateway's warm-up ca
 The two `BufferBudget`s, `RetryBudget`s and `JsonElements` share only their names. The gateway's budget is fair among models
 and connections, and its retries refill with time; the runtime reads JSON with Gson into native memory, and the gateway with
 Jackson into Netty's buffers.
+
+## The cost in `ledger-scale`
+
+At scale 0.25 on a saturated 32-core VM, three proxies used 2.7 cores at fbe65a62, or 108 µs per request. These shares are from a profile of 40 s of the surge.
+
+| Part | Share | Floor for each request |
+|---|---|---|
+| Socket writes, with the receivers' wake-ups | 20% | Two, which the requests of one iteration share |
+| Socket reads and `epoll` | 16% | Two reads and two wake-ups, shared likewise |
+| TLS | 8% | One encryption of the body, whose mean is 20 KB |
+| The check of every open call and stream every 5 ms | 8% | None while the calls are timely |
+| HPACK | 6% | The tenant's name |
+| Copies into the body's buffer and into frames | 9% | None of these two; the kernel's two copies remain |
+
+The rest is flat. The critical thread slept once per 2.6 requests, and the shared one once per 12, because it waited for a CPU half of the time. Fewer system calls would therefore need longer waits.
+
+`CheckSchedule` now visits a call only once it could be overdue, or when its connection is silent, and a connection visits its streams only while one has a large response. The tenant is sent as a literal, so the other headers
+repeat and are encoded once. By the profile, those two changes can save at most 11%. Their gain was not measured: the comparison that was meant to show it ran the same proxy on both sides.

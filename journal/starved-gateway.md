@@ -35,3 +35,22 @@ On shared connections, the protection ends at 1.3 to 1.5 times the capacity. `ss
 sender's socket and 0.6 MB in the gateway's, where requests look young. Refusing only those above the limit gave 57 to 75% at 30,000.
 Judging by the oldest request of each iteration changed nothing. Refusing whenever reads are large would reach the rate of refusals,
 about 2.5 times the capacity, but beyond that it would serve nobody. Callers that need the protection use a connection of their own.
+
+## Short reads
+
+A read of 256 KiB can hold thousands of calls, and a connection was throttled only after its read. Floods of [cancelled calls](bugs/cancelled-streams-exhaust-heap.md) and floods on
+[mixed connections](bugs/critical-calls-exempt-flood.md) therefore made iterations of hundreds of milliseconds. A connection that counts against the budget now halves its reads until one takes about 1 ms.
+Once an iteration has lasted 10 ms, each further connection without an exemption reads only 1 KiB.
+
+The runs below had eight CPUs of a 32-core VM, beside other work that changed the gateway's capacity between 18,000 and 31,000 results/s. Each figure is one run, and shows the percentage of critical calls that missed.
+
+| Load | Before | Reads of 1 ms (as built) | Reads of 8 ms on mixed connections |
+|---|---|---|---|
+| Another client, beside 30 mixed connections with 1,000 open calls each | 64 | 0 | 0.7 |
+| Another client, beside 6,000 pipelining connections | 0.9 | 0.2 | 0.9 |
+| Four shared connections with 45,000 bulk calls/s | 0.4, 0.1, 3.2 | 0.8, 0 | 8.7, 12 |
+| The same with 60,000 | 1.3, 1.7, 17, 27 | 12, 12 | 7, 52, 12, 46 |
+| The same with 90,000 | 64, 31 | 75, 96 | |
+
+The first two runs of "Before" alternated with the middle column, and the others with the last. So the limit on shared connections has not risen, and at twice the capacity it is somewhat lower. I had guessed that short reads keep Linux's
+receive buffer too small to show the backlog. Long reads (commit ea3b89a5, with other changes of the gateway) did not help, and were removed. The limit remains the cost of a refusal, because a critical call follows every earlier byte of its connection.

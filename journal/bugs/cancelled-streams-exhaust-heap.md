@@ -24,7 +24,7 @@ the routing loop. A call that was cancelled before its refusal did not count tow
 
 | Flooded process | Before | After |
 |---|---|---|
-| Gateway | 77%; it stopped answering after 4 s | CANCELGW |
+| Gateway | 77%; it stopped answering after 4 s | 2.3%; 0.75% once a first critical call [resumed its connection](critical-calls-exempt-flood.md) |
 | Proxy | 96%; it stopped answering at once | 11%, all in the first 4 s |
 
 The proxy's remaining misses were not traced. New connections share its accepting thread with the flood, and its code for a refusal is not compiled yet.
