@@ -44,6 +44,7 @@ once the other parts became faster.
   less than 400 times a second, and stop when all of them together use less than 1.25 CPUs. The first version started at 85% alone. That was
   wrong both ways: collections and stolen time kept a saturated thread below it, and at 5,000 requests/s over TLS a thread can reach it with
   most of its capacity left. Stopping at half of the request rate that started them was rejected: a stall at a low rate would have left them on for good.
+  The limit of 1.25 CPUs did so too, so the sockets now also [return in groups](poll-coalescing.md#the-call-loops-stayed-on).
 
 ## Result
 

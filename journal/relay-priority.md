@@ -14,7 +14,7 @@ The benchmark's sending threads take it too, because they stand for clients on o
 | Option | Assessment |
 |---|---|
 | Java's thread priorities | They end at nice -5, and cannot shorten the slice |
-| A minimum interval between a busy loop's polls, so that requests share wake-ups | Not built. It would slow a closed loop of few clients. A loop that waits for a CPU already batches: 104 to 136 µs per request in starved runs, against 166 |
+| A minimum interval between a busy loop's polls, so that requests share wake-ups | [Built later](poll-coalescing.md). A fixed one would slow a closed loop of few clients. A loop that waits for a CPU already batches: 104 to 136 µs per request in starved runs, against 166 |
 | No start notice for a model whose result follows within a millisecond | Not built. By the profiles it would save about 4% of the CPU time of `ledger-scale` |
 
 The gain is not established. A run with it answered 94% of the receipts in time, and one without it 83%, but they differed in scale, in other commits and in the other work on the machine.
