@@ -51,7 +51,7 @@ One gateway at 5,000 requests/s without call loops, switched between the variant
   The small requests that followed then changed threads twice or more. Both now use one constant.
 - **The I/O loops gained nothing from an interval** (0.35 cores with and without), because each has only a few hundred events a second.
 - **`PollCoalescer`** raises the interval while the loop uses over half of a CPU. A fixed one would slow a closed loop of few clients, which is why it [was not built earlier](relay-priority.md).
-  So it stays below a sixteenth of the mean latency, which Little's law gives from the open calls. At 2,200 requests/s, 1 ms saved about a tenth on a busy machine. That is not worth the latency of `month-end`, whose gateways get
+  So it stays below an eighth of the mean latency, which Little's law gives from the open calls, and below the time of 16 calls. At 2,200 requests/s, 1 ms saved about a tenth on a busy machine. That is not worth the latency of `month-end`, whose gateways get
   2,600 requests/s, so coalescing starts at 4,000.
 
 ## The call loops stayed on
@@ -76,10 +76,11 @@ A profile by wall-clock time, on a machine with several times more runnable thre
 | Samples of about 8,200 in which the routing thread was blocked; three gateways side by side, one run | `malloc` arena | The compilers' queue |
 |---|---|---|
 | Two arenas, as before | 7 | 81 |
-| **Up to 64 arenas** | 0 | 43 |
+| Up to 64 arenas (commit de9eb489) | 0 | 43 |
 | Also compilers at nice 0 | 0 | 28 |
 
-BoringSSL allocates a buffer for each record. An earlier run with two arenas had 40 such samples, in the routing and critical threads together. Gateways and proxies now have an arena for each thread, for about 14 MiB in a gateway.
+BoringSSL allocates a buffer for each record. An earlier run with two arenas had 40 such samples, in the routing and critical threads together. An arena for each thread ended those stalls, but was reverted: a gateway
+at 8,000 requests/s had 759 MiB resident instead of 687, and I did not measure how far that grows under a flood of uploads.
 The first two rows should be equal in the last column, so the third shows no clear gain. The compilers keep their priority, and that stall remains while their queue is long.
 
 ## Small changes

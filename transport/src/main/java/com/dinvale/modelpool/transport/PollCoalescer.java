@@ -19,7 +19,10 @@ public final class PollCoalescer {
     private static final double MIN_CALLS_PER_SECOND = 8e9 / MAX_INTERVAL_NANOS;
 
     /** The interval is at most the calls' mean latency divided by this, which bounds the loss of a closed-loop client. */
-    private static final int LATENCY_DIVISOR = 16;
+    private static final int LATENCY_DIVISOR = 8;
+
+    /** The interval collects at most this many calls on average. A larger batch saves little more. */
+    private static final int MAX_BATCH_CALL_COUNT = 16;
 
     private final NodeLoop loop;
     private final IntSupplier openCallCount;
@@ -72,10 +75,11 @@ public final class PollCoalescer {
 
     static long computeIntervalNanos(
             long previousNanos, double utilization, double callsPerSecond, long meanLatencyNanos) {
+        long batchNanos = (long) (MAX_BATCH_CALL_COUNT * 1e9 / callsPerSecond);
         boolean busy = utilization > TARGET_UTILIZATION && callsPerSecond >= MIN_CALLS_PER_SECOND;
         return Math.clamp(
                 previousNanos + (busy ? STEP_NANOS : -STEP_NANOS),
                 0,
-                Math.min(MAX_INTERVAL_NANOS, meanLatencyNanos / LATENCY_DIVISOR));
+                Math.min(MAX_INTERVAL_NANOS, Math.min(batchNanos, meanLatencyNanos / LATENCY_DIVISOR)));
     }
 }

@@ -21,8 +21,9 @@ class PollCoalescerTest {
         "0.6, 5000, 100000, 2000",
         "0.4, 5000, 100000, 0",
         "0.9, 3000, 100000, 0",
-        "0.9, 5000, 1600, 100",
-        "0.9, 5000, 0, 0"
+        "0.9, 5000, 800, 100",
+        "0.9, 80000, 100000, 200",
+        "0.9, 0, 0, 0"
     })
     void intervalSettlesByUtilizationRateAndLatency(
             double utilization, double callsPerSecond, long meanLatencyMicros, long expectedMicros) {
