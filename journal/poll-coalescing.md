@@ -67,7 +67,16 @@ threads wake up so often that they kept the total above that limit themselves: a
 
 ## Result
 
-RESULT
+One gateway at 8,200 requests/s, with 15 workers on 16 CPUs and a profiler attached. Each row is one run of 40 s, and the VM's other jobs differed between them. Every receipt and fast request was in time.
+
+| Version | µs per request | Cores: routing; call loops; I/O loops | Wake-ups/s | Receipts' p50; p99, ms | Fast models' p50; p99 | Cores stolen |
+|---|---|---|---|---|---|---|
+| fbe65a62 | 314 | 0.76; 0.96; 0.80 | 20,000 | 32.9; 39.3 | 2.7; 7.0 | 0.0 |
+| One size limit, coalescing up to a sixteenth of the latency, huge pages, and fewer start notices | 250 | 0.54; 0.93; 0.54 | 13,900 | 34.0; 40.8 | 3.6; 7.1 | 0.0 |
+| Also returning groups while the routing thread sleeps 800 times a second | 229 | 0.71; 0.53; 0.58 | 9,100 | 36.8; 49.4 | 5.5; 18.7 | 0.3 |
+
+In the third run, the mean latency limited the interval to about 0.8 ms, and half of the sockets stayed spread. I suspect that groups returned until the routing thread saturated. The interval may now be twice as long, and a group
+returns only at 1,600 sleeps a second, where each 250 µs of a pause counts as one more.
 
 ## Locks held by threads of lower priority
 

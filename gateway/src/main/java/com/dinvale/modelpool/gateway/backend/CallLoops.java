@@ -31,6 +31,9 @@ public final class CallLoops implements AutoCloseable {
      */
     private static final double MAX_SLEEPS_PER_SECOND = 400;
 
+    /** Above this, the routing loop can take one more group without becoming saturated. */
+    private static final double SPARE_SLEEPS_PER_SECOND = 4 * MAX_SLEEPS_PER_SECOND;
+
     /** The pauses of a {@code PollCoalescer} are few and long, so each of this length counts as one more sleep. */
     private static final long PAUSE_NANOS_PER_SLEEP = 250_000;
 
@@ -133,7 +136,7 @@ public final class CallLoops implements AutoCloseable {
         boolean light = isActive() && cpuCount < MIN_SPREAD_CPU_COUNT;
         saturatedSampleCount = saturated && spreadGroupCount < GROUP_COUNT ? saturatedSampleCount + 1 : 0;
         lightSampleCount = light ? lightSampleCount + 1 : 0;
-        spareSampleCount = isActive() && sleepsPerSecond > 2 * MAX_SLEEPS_PER_SECOND ? spareSampleCount + 1 : 0;
+        spareSampleCount = isActive() && sleepsPerSecond > SPARE_SLEEPS_PER_SECOND ? spareSampleCount + 1 : 0;
         samplesSinceReturn++;
         if (saturatedSampleCount == MIN_SAMPLE_COUNT) {
             returnSampleCount = samplesSinceReturn <= 2L * MIN_RETURN_SAMPLE_COUNT
