@@ -34,7 +34,7 @@ At most 0.2 cores were stolen. The machine was slow: its warm-up had not settled
 
 | p99 in ms, without and with the option | Seconds 1 to 15 | 15 to 16.2 | 18.5 to 21 | 21 to 24 | 24 to 28 | 28 to 32 |
 |---|---|---|---|---|---|---|
-| **A worker without a critical replica runs its loop, collector and compilers at nice -5** (chosen): receipts | 43.6, 36.2 | 70.9, 49.0 | 44.3, 43.7 | 38.1, 36.6 | 39.5, 34.3 | 34.7, 34.3 |
+| A worker without a critical replica runs its loop, collector and compilers at nice -5 (8faeb557, reverted): receipts | 43.6, 36.2 | 70.9, 49.0 | 44.3, 43.7 | 38.1, 36.6 | 39.5, 34.3 | 34.7, 34.3 |
 | The same: small models | 43.2, 69.4 | 66.9, 105 | 91.1, 82.5 | 57.6, 50.5 | 39.6, 36.2 | 26.3, 27.6 |
 | Critical models estimate the round trip from their own attempts only (dropped): receipts | 40.1, 40.1 | 67.5, 78.0 | 43.1, 43.9 | 37.4, 38.8 | 37.7, 37.1 | 36.8, 35.4 |
 
@@ -42,9 +42,20 @@ Seconds 16.2 to 18.5 are missing. The fault fell into one period, and before it 
 
 I had expected the separate estimate to shorten the timeouts after the fault. The half second after it had a p99 of 108 ms without it, and 104 ms with it.
 
-Nice 0 instead of -5 was tried once, with 56 workers on three CPUs. The receipts had no problem there with either, and the small models' p99 rose from 50 to 115 ms. At nice 0 a loop ranks no higher than transfers and critical loads.
+Nice 0 instead of -5 was tried once, with 56 workers on three CPUs. The receipts had no problem there with either, and the small models' p99 rose from 50 to 115 ms. Invoices ramped more slowly too.
 
-The rank applies only where several workers share their CPUs, and only with `CAP_SYS_NICE`. A worker rises when a critical replica is assigned to it. It follows other changes, such as a model's new priority, within half a second.
+### Whole runs contradicted the switching
+
+I chose the lower rank from that table, and then ran it throughout: 180 workers and two gateways on 16 CPUs of the same VM, cut off at 23 s, without compaction. Other jobs used the other 16 CPUs, the first run's more than the second's.
+
+| In the order of the runs | Receipts' worst second, ms | Invoices/s around seconds 20; 22 | Small models' p99, ms |
+|---|---|---|---|
+| Nice -5, seed 1 | 61 | 1,488; 1,794 | 117 |
+| **Unchanged, seed 1** | 47 | 2,161; 2,339 | 40 |
+| Nice -5, seed 2 | 96 | 1,839; 2,128 | 82 |
+
+The fourth run did not finish in time. No whole run showed a gain for the receipts, and each was worse for the other models, so the change was reverted. The switching could not show an effect that outlasts 400 ms.
+The gateways' limits may be one, because they follow the delay of the workers' loops; that was not examined.
 
 ## What stands in the way of 60 ms
 

@@ -25,8 +25,8 @@ It would also undo the [protection against stalls](../placement-demand.md#what-a
 
 **Test:** `SlowLoadsTest`. Two tests check the floors, one that [spare processes](../spare-process.md) restore the reserve within 5 s, and two are expected to fail. It takes the measured costs as inputs.
 
-**A later scheduler trace** showed that on one dense machine, the requests of the new replicas take more CPU time than their loads. Both delayed the receipts, because every worker's event loop ranked with the critical models.
-[Workers without a critical replica now rank lower](../worker-ranks.md) (`ModelProcessTest.ranksItsLoopBelowOtherWorkersOnlyWhileItHasNoCriticalReplica`).
+**A later scheduler trace** showed that on one dense machine, the requests of the new replicas take more CPU time than their loads. Every worker's event loop ranks with the critical models, and the kernel's compaction of memory stalled them too.
+[Ranking workers without a critical replica lower](../worker-ranks.md) showed no gain in whole runs, and was reverted.
 
 **No test shows the missed receipts**, because the measured conditions do not cause them in virtual time. With 3,000 receipts/s, and 40 of their 160 workers silent for 0.5 s before
 their links close, none misses (`MonthEndTest.receiptsAreInTimeWhenAQuarterOfTheirWorkersFallSilentAndThenExit`). So the detection of silent workers is not the cause by itself. Exponential delays of every

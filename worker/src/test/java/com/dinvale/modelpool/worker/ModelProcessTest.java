@@ -393,32 +393,6 @@ class ModelProcessTest {
         WorkerFixture.waitUntil("a negative nice value", () -> readNice(critical) < 0);
     }
 
-    @Test
-    void ranksItsLoopBelowOtherWorkersOnlyWhileItHasNoCriticalReplica() throws IOException {
-        assumeTrue(System.getProperty("user.name").equals("root"), "needs CAP_SYS_NICE");
-        worker.close();
-        // Without one CPU for each slot, the worker binds no thread.
-        worker = new WorkerFixture(temporaryDirectory, 1);
-        worker.runOnLoop(_ -> worker.isolation.registerLoopThread());
-        worker.loadModel(worker.createModel("standard", HEADER));
-        int criticalNice = readLoopNice();
-        assertThat(criticalNice).isEqualTo(ThreadScheduling.CRITICAL_NICE);
-
-        worker.runOnLoop(processes -> processes.setMachineWorkerCount(2));
-        WorkerFixture.waitUntil("a lower priority", () -> readLoopNice() > criticalNice);
-        assertThat(readLoopNice()).as("above the transfers").isNegative();
-
-        worker.startLoad(worker.createModel("critical", HEADER).setPriority(Priority.CRITICAL));
-        assertThat(readLoopNice()).isEqualTo(criticalNice);
-
-        worker.evictModel("critical");
-        WorkerFixture.waitUntil("a lower priority after the eviction", () -> readLoopNice() > criticalNice);
-    }
-
-    private int readLoopNice() {
-        return worker.sendAndRead(() -> {}, () -> readNice(Path.of("/proc/thread-self")));
-    }
-
     private static List<String> listThreadsOnCpu(Path procDirectory, String lowestCpu) {
         return Stream.of(procDirectory.resolve("task").toFile().listFiles())
                 .filter(thread ->

@@ -10,9 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,8 +27,6 @@ import org.slf4j.LoggerFactory;
  *   <li>Priority, always: the processes of non-critical models and the worker's loader threads rank equally, below the
  *       critical models and the worker's event loop. A load therefore takes its time from the shared slots, and a busy
  *       slot cannot starve it. On CPUs that other workers may share, loads rank lower still. See {@link CpuRank}.
- *   <li>Rank among workers, if several share their CPUs and may raise priorities: the event loop, collector and compilers
- *       of a worker without a critical replica rank below those of the others (journal/worker-ranks.md).
  *   <li>Session weight, if the worker has one CPU per slot, leads its session and may raise priorities: while it has
  *       an exclusive slot, its session ranks above other sessions and kernel threads.
  * </ul>
@@ -66,11 +62,6 @@ public final class CpuIsolation {
 
     private final Set<Integer> loaderThreadIds = ConcurrentHashMap.newKeySet();
     private volatile BitSet loaderSlots = new BitSet();
-
-    /** The event loop and the threads that it waits for, each with its rank beside a critical replica. Confined to that loop. */
-    private final Map<Integer, CpuRank> loopRanksByThreadId = new HashMap<>();
-
-    private boolean yielding;
 
     /** {@code rotation} varies the CPU of slot 0, so that workers that do share their CPUs spread their reserves. */
     public CpuIsolation(Mode mode, int slotCount, int rotation) {
@@ -127,23 +118,6 @@ public final class CpuIsolation {
     /** Makes the calling thread the event loop. */
     public void registerLoopThread() {
         setRank(0, CpuRank.CRITICAL);
-        try {
-            loopRanksByThreadId.put(ThreadIds.getCurrent(), CpuRank.CRITICAL);
-        } catch (IOException e) {
-            LOG.warn("cannot read the thread id of the event loop: {}", e.toString());
-        }
-    }
-
-    /** While {@code nextYielding}, the worker's own threads rank below those of workers with a critical replica. */
-    void setYielding(boolean nextYielding) {
-        if (yielding == nextYielding || scale != CpuRank.Scale.GRADED) {
-            return;
-        }
-        yielding = nextYielding;
-        loopRanksByThreadId.forEach((threadId, rank) -> {
-            CpuRank lowered = rank == CpuRank.COMPILER ? CpuRank.NONCRITICAL_COMPILER : CpuRank.NONCRITICAL_LOOP;
-            setRank(threadId, yielding ? lowered : rank);
-        });
     }
 
     /**
@@ -155,12 +129,8 @@ public final class CpuIsolation {
             String name = readThreadName(threadId);
             if (name.contains(COMPILER_THREAD_NAME)) {
                 addLoaderThread(threadId, CpuRank.COMPILER);
-                loopRanksByThreadId.put(threadId, CpuRank.COMPILER);
-            } else if (name.equals("VM Thread")) {
-                setRank(threadId, CpuRank.CRITICAL);
-                loopRanksByThreadId.put(threadId, CpuRank.CRITICAL);
             } else {
-                setRank(threadId, CpuRank.NORMAL);
+                setRank(threadId, name.equals("VM Thread") ? CpuRank.CRITICAL : CpuRank.NORMAL);
             }
         });
     }

@@ -14,10 +14,6 @@ enum CpuRank {
     NORMAL(0, 0, 0),
     /** The worker's compilers, which hold locks that its event loop needs (journal/start-permits.md). */
     COMPILER(10, -10, 4_000_000),
-    /** The event loop of a worker that has no critical replica, and shares its CPUs with other workers. */
-    NONCRITICAL_LOOP(-10, -5, 1_000_000),
-    /** The compilers of such a worker. */
-    NONCRITICAL_COMPILER(10, -5, 4_000_000),
     /** The worker's transfers. */
     LOADER(10, 0, 4_000_000),
     /** The other ready models. */

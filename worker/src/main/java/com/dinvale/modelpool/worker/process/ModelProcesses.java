@@ -48,7 +48,6 @@ public final class ModelProcesses implements AutoCloseable {
     private final PauseAwareClock watchdogClock;
     private final Scheduler.Timer watchdog;
     private long nextLaunchId = 1;
-    private boolean sharesCpus;
 
     public ModelProcesses(NodeLoop loop, ModelCommand command, CpuIsolation isolation, Duration loadTimeout) {
         this(
@@ -120,14 +119,6 @@ public final class ModelProcesses implements AutoCloseable {
         shared.checkHealth(elapsedNanos);
         context.reservations().grantWaitingLoads();
         spares.replaceSpares();
-        updateWorkerRank();
-    }
-
-    /** A critical model never has a shared process. */
-    private void updateWorkerRank() {
-        isolation.setYielding(sharesCpus
-                && processesByLaunchId.values().stream()
-                        .noneMatch(process -> process.getPriority() == Priority.CRITICAL));
     }
 
     /** Lets {@code artifacts} keep images in the memory that no replica may need. */
@@ -163,7 +154,6 @@ public final class ModelProcesses implements AutoCloseable {
     /** {@code count} workers, this one included, share its CPUs. */
     public void setMachineWorkerCount(int count) {
         spares.setMachineWorkerCount(count);
-        sharesCpus = count > 1;
     }
 
     private ModelConnection.@Nullable Listener findProcess(long launchId) {
@@ -207,7 +197,6 @@ public final class ModelProcesses implements AutoCloseable {
         }
         long launchId = child.getLaunchId();
         processesByLaunchId.put(launchId, process);
-        updateWorkerRank();
         process.getExit().thenRun(() -> processesByLaunchId.remove(launchId));
         return process;
     }
