@@ -15,4 +15,7 @@ A row is now refused if such a twin model knows one of its values and encodes it
 
 **Its cost.** A default model that has such a twin, such as one with the categories 1 and 2 beside a flag, needs its categories as text. Release 0.5.0 answered it rightly.
 
+**A bug of the second fix.** A model-run test of an upgrade found that a default model with a flag, the categories 0 and 1, and the months 1 to 12 was refused. The list of months was allowed to move to any other categorical feature,
+even one with two codes. That feature must now reach as high a code too. `check_categories_after_twin` tests that.
+
 **Still open.** A twin whose training data lacked its last category is not considered, and neither is a row in which each differently encoded value is unseen.

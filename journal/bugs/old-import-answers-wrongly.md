@@ -18,6 +18,9 @@
 **Cost:** A classifier that FIL served with probabilities is refused too, and so is a Python model that looks for a hidden file which it never had. Each Python model gets a new digest in its next import.
 A TorchScript request with Triton's names runs three more times for each new set of shapes with a `[rows, 1]` input.
 
+**A bug of that fix:** A model-run test of an upgrade found that a Python model which opens its text input plus `.txt` failed every request. The warm-up request has an empty text, so the model looked for `.txt`, and one such lookup
+fails all later requests, because the model may keep a default. A lookup is now ignored if the request has an empty text and the name is the suffix of another file in that directory. A name that starts with a text of the request fails only that request.
+
 **Still open:** Nothing shows an ignored `reshape` of an ONNX model whose file declares no shape, or of a TorchScript model with other names or shapes. The same holds for TorchScript inputs such as `x_1` and `x_0` that
 `config.pbtxt` lists in that order, and for hidden files that a model finds by listing a directory or in native code.
 

@@ -11,6 +11,9 @@ Running on PyTorch's `meta` device was tried: it imported 822 modules in 2 s, an
 
 **Cost:** The metadata of such a model names its input `input`, so that renaming the argument halts no rollout.
 
+**A bug of that fix:** A model-run test of an upgrade found that the fork's memory counts towards the replica's limit. A module that begins with `Conv2d(2048, 256, 1)`, and one that applies attention to 28 by 28 pixels,
+served in 0.5.0 and then failed every load. `RLIMIT_DATA` now limits the fork's growth to 64 MiB or half of the unused memory, so such a module loads and lists no outputs.
+
 **Still open:** Modules with several required arguments or another first layer, and frozen ones, list no outputs.
 
 **Test:** `check_torchscript_signatures` in `compare_adapter.py`.

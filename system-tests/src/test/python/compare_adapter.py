@@ -274,6 +274,21 @@ def check_small_categories():
             check_request(f"{label}, text", model, split_columns(rows, random, as_text=True), expected)
 
 
+def check_categories_after_twin():
+    """The flag could have the first list, but that gives the months no other meaning."""
+    random = np.random.default_rng(0)
+    frame = pandas.DataFrame(
+        {
+            "flag": random.integers(0, 2, ROW_COUNT),
+            "member": pandas.Categorical(random.integers(0, 2, ROW_COUNT)),
+            "month": pandas.Categorical(random.integers(1, 13, ROW_COUNT)),
+        }
+    )
+    booster = lightgbm.train({"verbose": -1}, lightgbm.Dataset(frame, frame.astype(int).sum(axis=1)), 5)
+    expected = {"predict": booster.predict(frame)}
+    check_request("categories after a twin", load_pickle(booster), split_columns(frame, random), expected)
+
+
 def check_twin_models():
     """Two models have the same ranges, lists and categorical feature, but another category column."""
     random = np.random.default_rng(0)
@@ -526,6 +541,8 @@ def check_torchscript_signatures():
         (layers.Linear(4, 5), [[-1, 5]]),
         (classifier, [[-1, 7]]),
         (layers.Conv2d(3, 7, 3), [[-1, 7, -1, -1]]),
+        # Its probe would allocate 216 MiB, which the replica's memory need not cover.
+        (layers.Conv2d(2048, 7, 1), []),
         (layers.Embedding(9, 4), []),
         (layers.ReLU(), []),
         (RowList(), []),
@@ -540,6 +557,7 @@ check_torchscript_signatures()
 check_ordered_categories()
 check_small_categories()
 check_twin_models()
+check_categories_after_twin()
 check_unnamed_columns()
 for each_seed in range(seed_count):
     check_boosters(each_seed)

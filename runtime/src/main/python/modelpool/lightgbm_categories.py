@@ -161,7 +161,9 @@ class ListLocator:
 
         def can_assign(position: int, index: int) -> bool:
             maximum = self.features[indexes[position]].maximum
-            return index in indexes or self.features[index].maximum >= (0 if math.isnan(maximum) else maximum)
+            if math.isnan(self.features[index].maximum):
+                return index in indexes
+            return self.features[index].maximum >= (0 if math.isnan(maximum) else maximum)
 
         options = find_options(options, can_assign, lambda index: index not in text_indexes)
         readings: dict[int, list[CategoryList | None]] = {}

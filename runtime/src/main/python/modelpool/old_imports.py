@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from modelpool.categories import Categories
+from modelpool.context import Context
 from modelpool.tensors import Array, Tensors
 
 REMEDY = "run 'modelpool import' for the model's repository"
@@ -103,6 +104,7 @@ class HiddenFileWatch:
         prefixes = "|".join(re.escape(str(each)) for each in (directory.absolute(), directory.resolve()))
         self.pattern = re.compile(rf"(?:{prefixes})/((?:[^/]+/)?(\.[^/]+))")
         self.missing_name: str | None = None
+        self.inputs: Mapping[str, Array] = {}
         self.access = os.access
         sys.addaudithook(lambda event, arguments: self.record_path(arguments[0]) if event == "open" else None)
         # These raise no audit event. Before Python 3.11, pathlib has its own reference to os.stat.
@@ -122,8 +124,30 @@ class HiddenFileWatch:
 
     def record_path(self, path: Any) -> None:
         match = self.pattern.match(os.path.normpath(os.fsdecode(path))) if isinstance(path, PATH_TYPES) else None
-        if match and match[2] not in GENERATED_NAMES and not self.access(match[0], os.F_OK):
+        if not match or match[2] in GENERATED_NAMES or self.access(match[0], os.F_OK):
+            return
+        # A model that appends a suffix to an empty text, such as that of the warm-up request, looks for no hidden file.
+        if b"" not in self.collect_texts() or not self.is_suffix_of_sibling(Path(match[0])):
             self.missing_name = self.missing_name or match[1]
+
+    def collect_texts(self) -> set[bytes]:
+        arrays = [array for array in self.inputs.values() if array.dtype.hasobject]
+        return {text for array in arrays for text in array.flat if isinstance(text, bytes)}
+
+    def is_suffix_of_sibling(self, path: Path) -> bool:
+        return self.access(path.parent, os.F_OK) and any(name.endswith(path.name) for name in os.listdir(path.parent))
+
+    def run_request(self, predict: Callable[[Tensors, Context], Result], inputs: Tensors, context: Context) -> Result:
+        """A missing file whose name starts with a text of `inputs` fails only this request. Any other fails the later ones too."""
+        earlier_name, self.inputs = self.missing_name, inputs
+        try:
+            return self.call_model(predict, inputs, context)
+        finally:
+            if self.missing_name is not None:
+                name = os.fsencode(os.path.basename(self.missing_name))
+                if any(len(text) > 1 and name.startswith(text) for text in self.collect_texts()):
+                    self.missing_name = earlier_name
+            self.inputs = {}
 
     def call_model(self, function: Callable[..., Result], *arguments: Any) -> Result:
         """The model may handle the file's absence with a default, so the error replaces the outcome of its call."""

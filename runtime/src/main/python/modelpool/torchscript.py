@@ -6,7 +6,9 @@ import io
 import json
 import os
 import re
+import resource
 import signal
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -27,6 +29,9 @@ MODEL_ERROR_PATTERN = re.compile(
 MEMORY_ERROR_PATTERN = re.compile(r"can't allocate memory|not enough memory|bad_alloc")
 
 PROBE_TIMEOUT_SECONDS = 10
+
+# The probe's memory counts towards the replica's limit, and its inputs may be far larger than those of any request.
+MAX_PROBE_BYTES = 64 << 20
 
 # The rows of each generated input, and the height and width of an image.
 PROBE_SIZES = ((2, 64), (3, 96))
@@ -137,6 +142,16 @@ def describe_outputs(module: Any, run_input: Callable[[Array], dict[str, Any]]) 
     ]
 
 
+def limit_probe_memory() -> None:
+    """Makes an allocation of this process fail beyond `MAX_PROBE_BYTES`, or half of the replica's unused memory."""
+    _, resident_bytes, file_bytes, _, _, data_bytes, _ = (
+        int(page_count) * resource.getpagesize() for page_count in Path("/proc/self/statm").read_text().split()
+    )
+    unused_bytes = int(os.environ.get("MODELPOOL_MEMORY_BYTES", sys.maxsize)) - (resident_bytes - file_bytes)
+    limit_bytes = data_bytes + min(MAX_PROBE_BYTES, unused_bytes // 2)
+    resource.setrlimit(resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
+
+
 def probe_outputs(module: Any, run_input: Callable[[Array], dict[str, Any]]) -> Metadata:
     """Runs `describe_outputs` in a fork, so that it changes no state of the module, and leaves no thread. Returns [] if that fails."""
     reader, writer = os.pipe()
@@ -145,6 +160,7 @@ def probe_outputs(module: Any, run_input: Callable[[Array], dict[str, Any]]) -> 
         try:
             signal.alarm(PROBE_TIMEOUT_SECONDS)
             torch.set_num_threads(1)
+            limit_probe_memory()
             os.write(writer, json.dumps(describe_outputs(module, run_input)).encode())
         finally:
             os._exit(0)

@@ -32,7 +32,7 @@ def load_model(configuration_file: Path) -> LoadedModel:
         return load_python_backend(configuration, version_directory)
     watch = HiddenFileWatch(configuration_file.parent)
     model = watch.call_model(load_python_backend, configuration, version_directory)
-    return model._replace(predict=functools.partial(watch.call_model, model.predict))
+    return model._replace(predict=functools.partial(watch.run_request, model.predict))
 
 
 def load_python_backend(configuration: Configuration, version_directory: Path) -> LoadedModel:

@@ -15,6 +15,7 @@ import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.worker.WorkerFixture.Reply;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
@@ -127,6 +128,29 @@ class TritonRuntimeTest extends ProgramFixture {
                         .getCompleted()
                         .getErrorMessage())
                 .contains("1/.rates", "modelpool import");
+    }
+
+    /** The warm-up request has an empty text, so the model looks for {@code .txt}. */
+    @Test
+    void modelFromAnEarlierImportMayLookForAFileThatItsRequestNames() throws IOException {
+        String lookup = "int(pathlib.Path(__file__).with_name(inputs['x'][0][0].decode() + '.txt').exists())";
+        worker.loadModel(createTritonModel(
+                CONFIG.replace("FP32", "STRING"), "1/model.py", SOURCE.formatted("pass", lookup), "1/eur.txt", "2"));
+
+        assertThat(readText(sendText("eur"))).isEqualTo("1");
+        assertThat(readText(sendText(""))).isEqualTo("0");
+        assertThat(sendText(".eur").join().message().getCompleted().getErrorMessage())
+                .contains("1/.eur.txt");
+        assertThat(readText(sendText("eur"))).isEqualTo("1");
+    }
+
+    private CompletableFuture<Reply> sendText(String text) {
+        ByteBuffer data = ByteBuffer.allocate(Integer.BYTES + text.length())
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(text.length())
+                .put(text.getBytes(UTF_8))
+                .flip();
+        return worker.sendRequest("model", new Tensor("x", DataType.BYTES, new long[] {1, 1}, data));
     }
 
     @Test
