@@ -225,7 +225,7 @@ final class Program {
             if (listingDue && clock.getNanos() - listedNanos >= TICK_NANOS) {
                 listingDue = false;
                 listedNanos = clock.getNanos();
-                meter.sampleThreads(threads.listThreads(pids));
+                meter.sampleThreads(threads.listThreads(pids), treeCpuNanos);
             }
             if (active || cpuBudgetExhausted || !process.isAlive() || ++skippedCount == IDLE_TICK_COUNT) {
                 skippedCount = 0;

@@ -20,11 +20,22 @@ final class ProgramMeter {
         static final Counters NEW_THREAD = new Counters(0, 0);
     }
 
+    /** The processes' CPU time is in clock ticks and is read first, so it may lag behind that of their threads by this. */
+    private static final long MAX_LAG_NANOS = 100_000_000;
+
+    /** Added to the CPU time of the sampled threads, so that the wake-ups of a nearly idle one imply no shortage. */
+    private static final long MIN_SAMPLED_CPU_NANOS = 5_000_000;
+
     private final LongSupplier clock;
     private final IntFunction<String> schedstatReader;
 
     /** Confined to the thread that samples. */
     private Map<Integer, Counters> countersByThreadId = Map.of();
+
+    private long treeCpuNanos;
+
+    /** How far {@link #treeCpuNanos} lags behind the sampled threads. */
+    private long lagNanos;
 
     private volatile Shares shares = Shares.NONE;
     private long heldSlotCount;
@@ -55,8 +66,12 @@ final class ProgramMeter {
         return nanos;
     }
 
-    /** Ends an interval. What a thread has done that has exited since the last one counts as blocked time. */
-    void sampleThreads(List<Integer> threadIds) {
+    /**
+     * Ends an interval. {@code nextTreeCpuNanos} is the total CPU time of the program's processes, which includes threads
+     * and children that have exited. The kernel keeps no total of their waits, so they are assumed to have waited as long
+     * for each second of CPU time as the threads that were sampled.
+     */
+    void sampleThreads(List<Integer> threadIds, long nextTreeCpuNanos) {
         Map<Integer, Counters> sample = new HashMap<>();
         long cpuNanos = 0;
         long waitNanos = 0;
@@ -71,6 +86,14 @@ final class ProgramMeter {
             }
         }
         countersByThreadId = sample;
+        long unsampledNanos = nextTreeCpuNanos - treeCpuNanos - cpuNanos - lagNanos;
+        treeCpuNanos = nextTreeCpuNanos;
+        lagNanos = Math.clamp(-unsampledNanos, 0, MAX_LAG_NANOS);
+        if (unsampledNanos > 0) {
+            waitNanos +=
+                    (long) ((double) unsampledNanos * (double) waitNanos / (double) (cpuNanos + MIN_SAMPLED_CPU_NANOS));
+            cpuNanos += unsampledNanos;
+        }
         double heldNanos = (double) takeSlotNanos();
         if (heldNanos > 0) {
             shares = new Shares((double) cpuNanos / heldNanos, (double) waitNanos / heldNanos);
