@@ -1,13 +1,7 @@
 package com.dinvale.modelpool.worker;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.dinvale.modelpool.core.slots.CpuMeter;
-import java.io.BufferedReader;
-import java.io.File;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -24,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class KernelCpuMeter implements CpuMeter {
     private static final String THROTTLED_PREFIX = "nr_throttled ";
 
-    private final Path root;
-    private final File schedstatFile;
+    private final CounterFile statFile;
+    private final CounterFile schedstatFile;
     private final Supplier<BitSet> affinity;
     private final LongSupplier clock;
 
     /** The statistics of the worker's cgroup and of its ancestors. */
-    private final List<Path> cgroupFiles;
+    private final List<CounterFile> cgroupFiles;
 
     private @Nullable Counters previous;
 
@@ -39,15 +33,15 @@ final class KernelCpuMeter implements CpuMeter {
 
     /** {@code root} has the directories {@code proc} and {@code sys}. */
     KernelCpuMeter(Path root, Supplier<BitSet> affinity, LongSupplier clock) {
-        this.root = root;
-        schedstatFile = root.resolve("proc/thread-self/schedstat").toFile();
+        statFile = new CounterFile(root.resolve("proc/stat"));
+        schedstatFile = new CounterFile(root.resolve("proc/thread-self/schedstat"));
         this.affinity = affinity;
         this.clock = clock;
         cgroupFiles = listCgroupFiles(root);
     }
 
     /** A line of the process's list is {@code ID:CONTROLLERS:PATH}, without controllers in version 2. */
-    private static List<Path> listCgroupFiles(Path root) {
+    private static List<CounterFile> listCgroupFiles(Path root) {
         Path mounts = root.resolve("sys/fs/cgroup");
         try {
             return Files.readAllLines(root.resolve("proc/self/cgroup")).stream()
@@ -60,6 +54,7 @@ final class KernelCpuMeter implements CpuMeter {
                             Path::getParent))
                     .map(directory -> directory.resolve("cpu.stat"))
                     .filter(Files::isReadable)
+                    .map(CounterFile::new)
                     .toList();
         } catch (IOException e) {
             return List.of();
@@ -97,27 +92,23 @@ final class KernelCpuMeter implements CpuMeter {
         BitSet cpus = affinity.get();
         long totalTicks = 0;
         long idleTicks = 0;
-        try (BufferedReader reader = Files.newBufferedReader(root.resolve("proc/stat"), US_ASCII)) {
-            // After the total, each CPU has a line: cpuN user nice system idle iowait irq softirq steal.
-            reader.readLine();
-            for (String line = reader.readLine(); line != null && line.startsWith("cpu"); line = reader.readLine()) {
-                if (cpus.get(Integer.parseInt(line, 3, line.indexOf(' '), 10))) {
-                    String[] fields = line.split(" ", 10);
-                    for (int index = 1; index <= 8; index++) {
-                        long ticks = Long.parseLong(fields[index]);
-                        totalTicks += ticks;
-                        idleTicks += index == 4 || index == 5 ? ticks : 0;
-                    }
+        statFile.readContents();
+        // After the total, each CPU has a line: cpuN user nice system idle iowait irq softirq steal.
+        while (statFile.skipLine() && statFile.skipPrefix("cpu")) {
+            if (cpus.get((int) statFile.parseNumber())) {
+                for (int index = 1; index <= 8; index++) {
+                    long ticks = statFile.parseNumber();
+                    totalTicks += ticks;
+                    idleTicks += index == 4 || index == 5 ? ticks : 0;
                 }
             }
         }
         long throttledCount = 0;
-        for (Path file : cgroupFiles) {
-            for (String line : Files.readAllLines(file, US_ASCII)) {
-                throttledCount += line.startsWith(THROTTLED_PREFIX)
-                        ? Long.parseLong(line.substring(THROTTLED_PREFIX.length()))
-                        : 0;
-            }
+        for (CounterFile file : cgroupFiles) {
+            file.readContents();
+            do {
+                throttledCount += file.skipPrefix(THROTTLED_PREFIX) ? file.parseNumber() : 0;
+            } while (file.skipLine());
         }
         return new Counters(clock.getAsLong(), cpus, totalTicks, idleTicks, throttledCount, readLoopBusyNanos());
     }
@@ -125,10 +116,10 @@ final class KernelCpuMeter implements CpuMeter {
     /** Returns 0 on a kernel without scheduler statistics. */
     @Override
     public long readLoopBusyNanos() {
-        try (InputStream input = new FileInputStream(schedstatFile)) {
+        try {
+            schedstatFile.readContents();
             // The thread's time on a CPU, and its time in a run queue.
-            String[] fields = new String(input.readNBytes(64), US_ASCII).split(" ", 3);
-            return Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
+            return schedstatFile.parseNumber() + schedstatFile.parseNumber();
         } catch (IOException e) {
             return 0;
         }
