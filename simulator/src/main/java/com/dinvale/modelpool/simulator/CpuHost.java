@@ -5,6 +5,7 @@ import com.dinvale.modelpool.core.slots.CpuMeter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The CPUs of one machine, which its runnable threads share by their weights. A thread gets at most one. */
@@ -23,6 +24,9 @@ final class CpuHost {
     private double idleNanos;
     private long nextSequence;
     private Scheduler.@Nullable Timer timer;
+
+    /** How long a hypervisor takes to run the CPU on which a thread wakes. The CPU counts as idle meanwhile. */
+    LongSupplier wakeUpDelayNanos = () -> 0;
 
     CpuHost(Scheduler time, double cpuCount) {
         this.time = time;
@@ -66,6 +70,16 @@ final class CpuHost {
     /** While {@code value} is true, other processes have every CPU. */
     void setPreempted(boolean value) {
         changeThreads(() -> preempted = value);
+    }
+
+    /** Runs {@code task} after one of {@link #wakeUpDelayNanos}. */
+    void wakeThread(Runnable task) {
+        long delayNanos = wakeUpDelayNanos.getAsLong();
+        if (delayNanos == 0) {
+            task.run();
+        } else {
+            time.schedule(delayNanos, task);
+        }
     }
 
     /** Returns the time for which a CPU has been idle, on average. */

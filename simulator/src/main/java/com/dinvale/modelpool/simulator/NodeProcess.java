@@ -58,7 +58,7 @@ final class NodeProcess implements Scheduler {
         }
         idleNanos = getIdleNanos();
         if (unreadMessages.add(handler) && unreadMessages.size() == 1) {
-            readMessage(cpus);
+            cpus.wakeThread(() -> readMessage(cpus));
         }
     }
 

@@ -9,6 +9,7 @@ import com.dinvale.modelpool.core.placement.Planner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 
 /** A whole simulated pool under steady traffic, whose workers share the CPUs of one host. Its times count from the end of the warm-up. */
 final class LoadedPool {
@@ -21,12 +22,17 @@ final class LoadedPool {
     final List<Traffic> traffic = new ArrayList<>();
 
     private final List<ModelPolicy> models = new ArrayList<>();
+
+    /** Apart from the world's, so that two versions of the pool meet the same bursts. */
+    private final SplittableRandom noiseRandom;
+
     private boolean contested;
 
     /** The models compute if {@code burn}, and otherwise wait. */
     LoadedPool(int gatewayCount, int workerCount, int slotCount, boolean burn, long seed) {
         world = new World(seed, PlantedBug.NONE, null);
         world.maxRequestCpuNanos = burn ? Long.MAX_VALUE : HAND_OVER_NANOS;
+        noiseRandom = new SplittableRandom(seed);
         operator = new Operator(world);
         cpus = new CpuHost(world.time, 96);
         world.addNodes(gatewayCount, workerCount);
@@ -122,6 +128,32 @@ final class LoadedPool {
             world.time.schedule((long) ((1 - leftShare) * 20 * MILLISECOND), () -> cpus.setPreempted(false));
             world.time.schedule(20 * MILLISECOND, () -> competeForPeriod(leftShare));
         }
+    }
+
+    /** Other processes take {@code share} of every CPU at once, in bursts, as benchmarks/overload/withhold_cpu.py does. */
+    void startBursts(double share, double meanMillis) {
+        long gapNanos = drawNanos(meanMillis * (1 - share) / share);
+        world.time.schedule(gapNanos, () -> cpus.setPreempted(true));
+        world.time.schedule(gapNanos + drawNanos(meanMillis), () -> {
+            cpus.setPreempted(false);
+            startBursts(share, meanMillis);
+        });
+    }
+
+    /** A hypervisor delays each wake-up of an event loop by {@code meanMillis}, however many CPUs are idle. */
+    void delayWakeUps(double meanMillis) {
+        cpus.wakeUpDelayNanos = () -> drawNanos(meanMillis);
+    }
+
+    /** Keeps {@code threadCount} threads busy at the priority of loads, which take all CPU time that would be idle. */
+    void startBackgroundWork(int threadCount) {
+        for (int index = 0; index < threadCount; index++) {
+            cpus.loading.startBurst(1000 * SECOND, () -> {});
+        }
+    }
+
+    private long drawNanos(double meanMillis) {
+        return (long) (Math.min(5, noiseRandom.nextExponential()) * meanMillis * MILLISECOND);
     }
 
     /** Pauses {@code node} for a quarter of the time, for 20 to 300 ms at once. */

@@ -8,13 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.core.placement.ClusterInspector;
 import com.dinvale.modelpool.core.placement.ModelView;
 import com.dinvale.modelpool.simulator.ShortageRun.Shape;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole pools on hosts that lack CPU time, where messages, handshakes and process starts cost some too. */
@@ -80,6 +80,17 @@ class OverloadTest {
         assertThat(run.getSuccessRatio("bulk", 0, 10)).isGreaterThan(0.95);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"SHORT_BURSTS", "SLOW_WAKE_UPS", "BURSTS_AND_BACKGROUND_WORK"})
+    void waitsThatSheddingCannotShortenShedLittle(NoisyHostRun.Noise noise) {
+        NoisyHostRun run = new NoisyHostRun(noise, 1);
+
+        // Without any limit, the bursts alone make up to 1.7% of the critical requests miss.
+        assertThat(run.getSuccessRatio(CRITICAL)).isGreaterThan(0.98);
+        assertThat(run.getSuccessRatio(STANDARD)).isGreaterThan(0.99);
+        assertThat(run.getSuccessRatio(BULK)).isGreaterThan(0.8);
+    }
+
     @Test
     void machinesThatLackCpuTimeDoNotLimitTheOthers() {
         ShortageRun run = new ShortageRun(Shape.MEDIUM, true, 1);
@@ -142,7 +153,6 @@ class OverloadTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "loads-starve-in-shortage.md", message = "ready replicas of the cold model")
     void firstReplicaLoadsDuringALastingShortage() {
         LoadedPool pool = new LoadedPool(2, 24, 4, false, 1);
         pool.addModel("critical", CRITICAL, 30, 180, 18, 240);

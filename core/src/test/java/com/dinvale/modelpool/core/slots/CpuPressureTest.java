@@ -87,6 +87,20 @@ class CpuPressureTest implements CpuMeter {
     }
 
     @Test
+    void idleShareIsReportedUntilThreeSecondsAfterAPressure() {
+        idleShare = 0.3;
+        assertThat(runRequests(100, 30).getIdleShare()).isCloseTo(0.3f, within(0.001f));
+        assertThat(pressure.takeShortage()).isFalse();
+
+        idleShare = 0;
+        assertThat(runRequests(110, 30).getIdleShare()).isZero();
+        assertThat(pressure.takeShortage()).isTrue();
+
+        assertThat(runRequests(250, 0).hasIdleShare()).isTrue();
+        assertThat(runRequests(100, 0).hasIdleShare()).isFalse();
+    }
+
+    @Test
     void delayOfADispatchCountsOnlyIfTheEventLoopWasBusy() {
         runRequests(1, 0);
         TransitMeter transit = new TransitMeter();

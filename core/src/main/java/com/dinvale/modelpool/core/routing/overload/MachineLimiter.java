@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An attempt's rank is its priority, within its model's reserve or beyond it. Each rank has a {@link ConcurrencyLimit},
  * which follows the median {@link CpuPressure} of its own priority and those above. While calls wait for one rank's
  * limit, the ranks below it get no attempt. journal/overload-ranks.md has the measurements.
+ *
+ * <p>Attempts delay one another only while every CPU is busy. So on a machine with CPU time to spare the pressure hardly
+ * counts, and the limits rise by what the idle time can serve (journal/shedding-beside-idle-cpus.md).
  */
 public final class MachineLimiter {
     private static final int PRIORITY_COUNT = CpuPressure.PRIORITY_COUNT;
@@ -29,6 +32,15 @@ public final class MachineLimiter {
 
     /** A worker that resumes after a stall sends many messages at once, which count as one per this time. */
     private static final long BURST_NANOS = 2 * MILLISECOND;
+
+    /** Each further part of the CPU time of this size that is spare divides the pressure that counts by e. */
+    private static final double SPARE_SHARE_SCALE = 0.02;
+
+    /** The attempts that a limit gains in a period, for each attempt in flight, if all CPU time is spare. */
+    private static final double SPARE_GAIN = 2;
+
+    /** While a first replica loads on saturated CPUs, the ranks that yield to it have this multiple of their target as pressure. */
+    private static final double LOAD_PRESSURE_FACTOR = 2;
 
     private final RoutingContext gateway;
     private final ConcurrencyLimit[] limits = new ConcurrencyLimit[TARGETS.length];
@@ -49,13 +61,17 @@ public final class MachineLimiter {
     int linkCount;
 
     final String machineId;
+    public final MachineLoads loads;
 
     MachineLimiter(RoutingContext gateway, String machineId) {
         this.gateway = gateway;
         this.machineId = machineId;
-        Arrays.setAll(limits, rank -> new ConcurrencyLimit(TARGETS[rank]));
+        Arrays.setAll(
+                limits,
+                rank -> new ConcurrencyLimit(TARGETS[rank], rank % PRIORITY_COUNT > 0, gateway.scheduler.getNanos()));
         pressure = new MachinePressure(gateway);
         updateNanos = gateway.scheduler.getNanos();
+        loads = new MachineLoads(updateNanos);
         turnTimer = new CoalescingTimer(gateway.scheduler, this::grantTurns);
     }
 
@@ -119,14 +135,26 @@ public final class MachineLimiter {
     private void updateLimits(double periods, long nowNanos) {
         active = false;
         int higherCount = 0;
+        double spareShare = pressure.getSpareShare();
+        double pressureWeight = Math.exp(-spareShare / SPARE_SHARE_SCALE);
+        // A first replica ranks after the reserves, and before the other work of its own priority.
+        int firstYieldingRank = PRIORITY_COUNT
+                + (pressure.isSaturated() ? loads.findFirstReplicaPriorityIndex(nowNanos) : PRIORITY_COUNT);
         for (int rank = 0; rank < limits.length; rank++) {
             ConcurrencyLimit limit = limits[rank];
-            double median = pressure.getPressure(rank % PRIORITY_COUNT, nowNanos);
+            double median = Math.max(
+                    pressureWeight * pressure.getPressure(rank % PRIORITY_COUNT, nowNanos),
+                    rank >= firstYieldingRank ? LOAD_PRESSURE_FACTOR * limit.target : 0);
             // While lower ranks have attempts in flight, their end may be enough.
             double ownShare = (limit.inFlightCount + 1.0) / (inFlightCount - higherCount + 1);
             // Critical reserves are not even held at their present use while other work could yield.
             int initialLimit = (rank == 0 ? inFlightCount : limit.inFlightCount) + 1;
-            limit.applyPressure(median, median > limit.target ? ownShare * ownShare * periods : periods, initialLimit);
+            limit.applyPressure(
+                    median,
+                    median > limit.target ? ownShare * ownShare * periods : periods,
+                    initialLimit,
+                    SPARE_GAIN * spareShare * inFlightCount,
+                    nowNanos);
             // Attempts that each have a CPU do not wait for one another.
             limit.floor = Math.max(1, (double) cpuCount / gateway.getGatewayCount() - higherCount);
             limit.openShare += ((isOutranked(rank) ? 0 : 1) - limit.openShare) * periods;

@@ -8,17 +8,23 @@ import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import com.dinvale.modelpool.core.slots.CpuPressure;
 import java.util.Arrays;
 
-/** The median {@link CpuPressure} of each priority in the recent messages from one machine. */
+/** The median {@link CpuPressure} of each priority, and the median idle share, in the recent messages from one machine. */
 final class MachinePressure {
     /** A median covers at most this time, unless it has only two samples. */
     static final long WINDOW_NANOS = 500 * MILLISECOND;
 
+    /** The idle share of a worker that does not measure it. */
+    private static final double UNKNOWN_IDLE_SHARE = -1;
+
     private final RoutingContext gateway;
     private final RecentMedian[] medians = new RecentMedian[CpuPressure.PRIORITY_COUNT];
     private final long[] sampleNanos = new long[CpuPressure.PRIORITY_COUNT];
+    private final RecentMedian idleShares = new RecentMedian();
+    private long idleSampleNanos;
 
     MachinePressure(RoutingContext gateway) {
         this.gateway = gateway;
+        idleSampleNanos = gateway.scheduler.getNanos();
         Arrays.setAll(medians, _ -> new RecentMedian());
         Arrays.fill(sampleNanos, gateway.scheduler.getNanos());
     }
@@ -29,6 +35,10 @@ final class MachinePressure {
     }
 
     void recordMessage(WorkerMessage message, long nowNanos) {
+        for (int count = countSamples(nowNanos - idleSampleNanos); count > 0; count--) {
+            idleShares.addSample(message.hasIdleShare() ? message.getIdleShare() : UNKNOWN_IDLE_SHARE);
+        }
+        idleSampleNanos = nowNanos;
         if (message.hasCriticalPressure()) {
             addSample(0, message.getCriticalPressure(), nowNanos);
         }
@@ -46,6 +56,16 @@ final class MachinePressure {
         }
         sampleNanos[priorityIndex] = nowNanos;
         gateway.cpuPressure.addSample(priorityIndex, pressure, nowNanos);
+    }
+
+    /** Returns the part of the CPU time that is idle beyond {@link CpuPressure#SPARE_IDLE_SHARE}. */
+    double getSpareShare() {
+        return Math.max(0, idleShares.getMedian() - CpuPressure.SPARE_IDLE_SHARE);
+    }
+
+    /** Whether most workers measure that hardly any CPU time is idle. */
+    boolean isSaturated() {
+        return idleShares.getMedian() >= 0 && idleShares.getMedian() <= CpuPressure.MIN_IDLE_SHARE;
     }
 
     /** Returns the highest median among the priority at {@code priorityIndex} and those above it. */
