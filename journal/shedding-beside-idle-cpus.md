@@ -77,8 +77,9 @@ with a bound that starts at 0.3, and the cheap measurement.
 | | The first | 98.2% | 55% | 99.35% | P2, P6 |
 | Full, 80 s | The first | 99.76% | 46% | 90.2% | P6 |
 | Full, 45 s | The second | 99.76% | 24% | 90.6% | P6 |
+| | 0.4.0 | 97.98% | 28% | 98.8% | P2, P6 |
 
-The small runs shared the VM with other runs, and the third began its fault 37 s later than the others. 0.4.0 was not run at full size.
+The small runs shared the VM with other runs, and the third began its fault 37 s later than the others. At full size, 0.4.0 loses eight times as many receipts, and serves more of the other requests. 0.5.0 was not run at that size.
 
 ## What remains
 
