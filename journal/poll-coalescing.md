@@ -78,6 +78,16 @@ One gateway at 8,200 requests/s, with 15 workers on 16 CPUs and a profiler attac
 In the third run, the mean latency limited the interval to about 0.8 ms, and half of the sockets stayed spread. I suspect that groups returned until the routing thread saturated. The interval may now be twice as long, and a group
 returns only at 1,600 sleeps a second, where each 250 µs of a pause counts as one more.
 
+The final version then ran at the same time as 0.5.0, each on 16 CPUs, once, with about 0.9 cores stolen.
+
+| Version | µs per request | Cores in the last 18 s | Wake-ups/s then | Receipts' p50; p99, ms | Fast models' p50; p99 | Receipts; fast requests in time |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 309 | 2.51 | 14,700 | 35.8; 49.2 | 4.7; 17.7 | 100%; 99.990% |
+| c6250bfb | 195 | 1.39 | 3,400 | 39.1; 55.1 | 7.3; 21.0 | 100%; 99.995% |
+
+The sockets had all returned by the last 18 s, which cost about 170 µs per request. So the goal of half was missed, and with CPUs to spare the saving costs about 3 ms at the median and 6 ms at the receipts' p99.
+`month-end` and the saturated benchmarks were not run with these changes.
+
 ## Locks held by threads of lower priority
 
 A profile by wall-clock time, on a machine with several times more runnable threads than CPUs, showed the routing thread blocked for 2.5% of the time. The compilers run at nice 10, and are preempted while they hold locks.
