@@ -41,7 +41,7 @@ class PollCoalescerTest {
         loop.execute(() -> loop.setMinPollInterval(intervalNanos));
         long startNanos = loop.getNanos();
         while (loop.callAndWait(loop::getPausedNanos) < 5 * intervalNanos) {
-            Thread.yield();
+            Thread.onSpinWait();
         }
         // Only a spurious wake-up shortens a pause.
         assertThat(loop.getNanos() - startNanos).isGreaterThan(2 * intervalNanos);
