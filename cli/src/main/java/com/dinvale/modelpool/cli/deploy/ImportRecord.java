@@ -29,7 +29,9 @@ final class ImportRecord {
         /** The digest of the environment in the repository; empty if there is none. */
         ENVIRONMENT,
         /** The digest that {@code --environment} has last named. */
-        ENVIRONMENT_OPTION
+        ENVIRONMENT_OPTION,
+        /** Not empty if {@code deploy} has created the model, so that none of its versions is an import by release 0.5.0. */
+        CREATED_BY
     }
 
     private static final String STEPS_KEY = "STEPS_BY_DIGEST";

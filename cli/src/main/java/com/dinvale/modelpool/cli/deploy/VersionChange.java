@@ -96,6 +96,9 @@ final class VersionChange {
 
     /** Returns the entry in which the first version is active. */
     ModelPolicy.Builder deployVersions() {
+        if (current.getApprovedCount() == 0) {
+            record.replaceValue(ImportRecord.Key.CREATED_BY, "deploy");
+        }
         activateFirstVersion();
         holdCanary(false);
         return finishEdit();
@@ -124,7 +127,7 @@ final class VersionChange {
             activateFirstVersion();
         } else if (!first.digest().equals(current.getActiveDigest())) {
             notes.add("version " + first.label()
-                    + (recorded ? " is unchanged since its import" : " was imported before the upgrade")
+                    + (recorded || isCreatedByDeploy() ? " is unchanged" : " was imported before the upgrade")
                     + ", so the version that was activated afterwards stays; 'modelpool deploy' activates it again");
         }
         if (activeChanged || canaryChanged) {
@@ -139,7 +142,12 @@ final class VersionChange {
      */
     private boolean needsFirstImport(PushedVersion version, String servingDigest) {
         String labeled = current.getVersionLabelsMap().get(Objects.requireNonNullElse(version.label(), ""));
-        return labeled == null || (labeled.equals(servingDigest) && !labeled.equals(version.digest()));
+        return labeled == null
+                || (!labeled.equals(version.digest()) && (labeled.equals(servingDigest) || isCreatedByDeploy()));
+    }
+
+    private boolean isCreatedByDeploy() {
+        return !record.getValue(ImportRecord.Key.CREATED_BY).isEmpty();
     }
 
     private void activateFirstVersion() {

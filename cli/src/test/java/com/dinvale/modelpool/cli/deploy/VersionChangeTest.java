@@ -109,10 +109,19 @@ class VersionChangeTest {
     void repackedVersionReplacesOnlyItselfAfterTheUpgrade(String activeDigest, String expectedDigest) {
         deployDigest("old1");
         deployDigest("old2");
-        editModel(MODEL, model -> model.setActiveDigest(activeDigest));
+        editModel(MODEL, model -> model.setActiveDigest(activeDigest).clearImportRecord());
 
         assertThat(importVersions(0, 2).getActiveDigest()).isEqualTo(expectedDigest);
         assertThat(importVersions(0, 2).getActiveDigest()).isEqualTo(expectedDigest);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"other, d1", "d1, later"})
+    void firstImportOfADeployedModelActivatesOnlyANewDigest(String firstDigest, String expectedDigest) {
+        deployDigest(firstDigest);
+        deployDigest("later");
+
+        assertThat(importVersions(0, 1).getActiveDigest()).isEqualTo(expectedDigest);
     }
 
     @Test
