@@ -111,6 +111,6 @@ seed's run with the control had a busier machine (the generator waited 18% of th
 ## What remains
 
 1. **The onset of a deep shortage of the event loops.** In the 30 to 70 ms before the limits hold, a backlog forms that critical requests wait behind for half a second. A worker's loop would have to read critical links first.
-2. **Loads starve** in a lasting shortage, except for [a model's first replica](bugs/loads-starve-in-shortage.md). The limits hold the pressure of requests, and leave a load only what is idle at that level.
+2. **Loads starve** in a lasting shortage, even that of [a model's first replica](bugs/loads-starve-in-shortage.md). The limits hold the pressure of requests, and leave a load only what is idle at that level.
 3. **Critical work that exceeds the CPUs by itself** has far more than 1% of late requests on real processes, whose waits have a longer tail than the simulator's.
 4. **Not measured:** three seeds on real processes, the sweep and the other shapes on real processes, and CPU quotas.

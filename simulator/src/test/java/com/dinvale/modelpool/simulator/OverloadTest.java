@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.core.placement.ClusterInspector;
 import com.dinvale.modelpool.core.placement.ModelView;
 import com.dinvale.modelpool.simulator.ShortageRun.Shape;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -153,6 +154,7 @@ class OverloadTest {
     }
 
     @Test
+    @ExpectedFailure(journal = "loads-starve-in-shortage.md", message = "ready replicas of the cold model")
     void firstReplicaLoadsDuringALastingShortage() {
         LoadedPool pool = new LoadedPool(2, 24, 4, false, 1);
         pool.addModel("critical", CRITICAL, 30, 180, 18, 240);

@@ -338,11 +338,6 @@ public final class WorkerConnection<P> {
                 }
             }
         }
-        if (machine != null && route != null && !loadTrackers.isEmpty()) {
-            machine.loads.addLoad(workerId, route.model, () -> route.replicas.hasReplica(""));
-        } else if (machine != null && loadTrackersByModel.containsKey(name)) {
-            machine.loads.removeLoad(workerId, name);
-        }
         loadTrackers.forEach(LoadTracker::addLoad);
         loadTrackersByModel.getOrDefault(name, List.of()).forEach(LoadTracker::removeLoad);
         loadTrackersByModel.compute(name, (_, _) -> loadTrackers.isEmpty() ? null : loadTrackers);

@@ -24,7 +24,7 @@ public final class CpuPressure {
     static final long INTERVAL_NANOS = 250_000_000;
 
     /** With less idle time than this, the CPUs are saturated. */
-    public static final double MIN_IDLE_SHARE = 0.05;
+    private static final double MIN_IDLE_SHARE = 0.05;
 
     /** With more idle time than this in the reported window, the machine can take more work, however long its requests wait. */
     public static final double SPARE_IDLE_SHARE = 0.1;

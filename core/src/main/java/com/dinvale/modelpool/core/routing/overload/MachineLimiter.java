@@ -39,9 +39,6 @@ public final class MachineLimiter {
     /** The attempts that a limit gains in a period, for each attempt in flight, if all CPU time is spare. */
     private static final double SPARE_GAIN = 2;
 
-    /** While a first replica loads on saturated CPUs, the ranks that yield to it have this multiple of their target as pressure. */
-    private static final double LOAD_PRESSURE_FACTOR = 2;
-
     private final RoutingContext gateway;
     private final ConcurrencyLimit[] limits = new ConcurrencyLimit[TARGETS.length];
     private final MachinePressure pressure;
@@ -61,7 +58,6 @@ public final class MachineLimiter {
     int linkCount;
 
     final String machineId;
-    public final MachineLoads loads;
 
     MachineLimiter(RoutingContext gateway, String machineId) {
         this.gateway = gateway;
@@ -71,7 +67,6 @@ public final class MachineLimiter {
                 rank -> new ConcurrencyLimit(TARGETS[rank], rank % PRIORITY_COUNT > 0, gateway.scheduler.getNanos()));
         pressure = new MachinePressure(gateway);
         updateNanos = gateway.scheduler.getNanos();
-        loads = new MachineLoads(updateNanos);
         turnTimer = new CoalescingTimer(gateway.scheduler, this::grantTurns);
     }
 
@@ -137,14 +132,9 @@ public final class MachineLimiter {
         int higherCount = 0;
         double spareShare = pressure.getSpareShare();
         double pressureWeight = Math.exp(-spareShare / SPARE_SHARE_SCALE);
-        // A first replica ranks after the reserves, and before the other work of its own priority.
-        int firstYieldingRank = PRIORITY_COUNT
-                + (pressure.isSaturated() ? loads.findFirstReplicaPriorityIndex(nowNanos) : PRIORITY_COUNT);
         for (int rank = 0; rank < limits.length; rank++) {
             ConcurrencyLimit limit = limits[rank];
-            double median = Math.max(
-                    pressureWeight * pressure.getPressure(rank % PRIORITY_COUNT, nowNanos),
-                    rank >= firstYieldingRank ? LOAD_PRESSURE_FACTOR * limit.target : 0);
+            double median = pressureWeight * pressure.getPressure(rank % PRIORITY_COUNT, nowNanos);
             // While lower ranks have attempts in flight, their end may be enough.
             double ownShare = (limit.inFlightCount + 1.0) / (inFlightCount - higherCount + 1);
             // Critical reserves are not even held at their present use while other work could yield.

@@ -13,9 +13,6 @@ final class MachinePressure {
     /** A median covers at most this time, unless it has only two samples. */
     static final long WINDOW_NANOS = 500 * MILLISECOND;
 
-    /** The idle share of a worker that does not measure it. */
-    private static final double UNKNOWN_IDLE_SHARE = -1;
-
     private final RoutingContext gateway;
     private final RecentMedian[] medians = new RecentMedian[CpuPressure.PRIORITY_COUNT];
     private final long[] sampleNanos = new long[CpuPressure.PRIORITY_COUNT];
@@ -36,7 +33,7 @@ final class MachinePressure {
 
     void recordMessage(WorkerMessage message, long nowNanos) {
         for (int count = countSamples(nowNanos - idleSampleNanos); count > 0; count--) {
-            idleShares.addSample(message.hasIdleShare() ? message.getIdleShare() : UNKNOWN_IDLE_SHARE);
+            idleShares.addSample(message.getIdleShare());
         }
         idleSampleNanos = nowNanos;
         if (message.hasCriticalPressure()) {
@@ -61,11 +58,6 @@ final class MachinePressure {
     /** Returns the part of the CPU time that is idle beyond {@link CpuPressure#SPARE_IDLE_SHARE}. */
     double getSpareShare() {
         return Math.max(0, idleShares.getMedian() - CpuPressure.SPARE_IDLE_SHARE);
-    }
-
-    /** Whether most workers measure that hardly any CPU time is idle. */
-    boolean isSaturated() {
-        return idleShares.getMedian() >= 0 && idleShares.getMedian() <= CpuPressure.MIN_IDLE_SHARE;
     }
 
     /** Returns the highest median among the priority at {@code priorityIndex} and those above it. */
