@@ -11,12 +11,12 @@ import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.core.lease.GatewayMembers;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -198,18 +198,17 @@ final class RollbackDetector {
     }
 
     private void recordConfirmation(NodeHello hello, PolicyVersion version) {
-        // A gateway may have taken over the directory of one with another id.
-        List<String> ids = Stream.concat(
-                        Stream.of(hello.getNodeId()),
-                        listVoters().stream()
-                                .filter(voter -> voter.getStorageId() != 0
-                                        && voter.getStorageId()
-                                                == hello.getGateway().getStorageId())
-                                .map(GatewayMember::getId))
-                .toList();
-        confirmedIds.addAll(ids);
+        // A gateway may have taken over the directory of one with another id. Its state then counts only for that one.
+        long storageId = hello.getGateway().getStorageId();
+        String directoryOwnerId = listVoters().stream()
+                .filter(voter -> storageId != 0 && voter.getStorageId() == storageId)
+                .map(GatewayMember::getId)
+                .max(Comparator.comparing(hello.getNodeId()::equals))
+                .orElse(hello.getNodeId());
+        confirmedIds.add(hello.getNodeId());
+        confirmedIds.add(directoryOwnerId);
         if (version.getRevision() != 0 && (hello.getCaughtUp() || hello.getResumed())) {
-            statefulIds.addAll(ids);
+            statefulIds.add(directoryOwnerId);
         }
         if (isConfirmedByMajority()) {
             firstCheck.complete(null);

@@ -248,6 +248,24 @@ class RollbackDetectorTest {
                 .isDone();
     }
 
+    @Test
+    void gatewayWithTheDiskOfAnotherVoterCountsOnce() {
+        Policy.Builder policy = createPolicy("a", "b", "c");
+        policy.getGatewaysBuilder(1).setStorageId(1);
+        RollbackDetector detector = createDetector(policy);
+
+        detector.recordHello(
+                NodeHello.newBuilder()
+                        .setNodeId("a")
+                        .setResumed(true)
+                        .setGateway(GatewaySpec.newBuilder().setStorageId(1))
+                        .build(),
+                PolicyVersion.newBuilder().setRevision(5).build());
+        clock.advanceBy(60 * SECOND);
+
+        assertThat(detector.awaitVerification()).isNotDone();
+    }
+
     @ParameterizedTest
     @CsvSource({"true, false", "false, true"})
     void historyThatNoGatewayHasKeptMayBeOfACopy(boolean resumed, boolean expectedMissing) {

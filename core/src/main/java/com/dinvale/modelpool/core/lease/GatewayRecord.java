@@ -26,8 +26,8 @@ final class GatewayRecord {
     /** Returns the record of the process that {@code member} stands for, or of its successor. */
     static @Nullable GatewayRecord findRecord(Map<String, GatewayRecord> records, GatewayMember member) {
         GatewayRecord record = records.get(member.getId());
-        if (record != null) {
-            return GatewayMembers.matchesSender(member, record.latest) ? record : null;
+        if (record != null && GatewayMembers.matchesSender(member, record.latest)) {
+            return record;
         }
         for (GatewayRecord other : records.values()) {
             if (other.isRenamedFrom(member.getId(), member.getStorageId())) {

@@ -123,6 +123,27 @@ class DuplicateGatewayIdTest implements PolicyLog {
     }
 
     @Test
+    void renamedProcessCountsAlthoughTheFormerIdReturnsWithAnEmptyDirectory() {
+        clock.scheduleRepeating(
+                SECOND / 10,
+                () -> authority.onReport(
+                        "renamed",
+                        LeaseRequestMessage.newBuilder()
+                                .setIncarnation(3)
+                                .setFormerId("gateway")
+                                .setLinkAddress("second:1")
+                                .setStorageId(1)
+                                .setSocketId(2)
+                                .setAppliedRevision(policy.getRevision())
+                                .setProbe(lastProbe)
+                                .build()));
+
+        runProcess("first:1", 2, -1);
+
+        assertThat(fencedRevision).isGreaterThan(REVOKING_REVISION);
+    }
+
+    @Test
     void processWithTheSameSocketAndAnEmptyDiskCounts() {
         runProcess("first:1", 2, 1);
 
