@@ -25,10 +25,10 @@ import org.slf4j.LoggerFactory;
  * history lacks. That leader must stop, or it would bring back revoked digests. Lives for one term, and is confined to the
  * event loop.
  *
- * <p>A registered gateway proves a rollback, unless it has another directory than the registered one, with an epoch that is late
- * enough to be that of a restored copy of the cluster. Any other node may come from such a copy too. These stop the leader only
- * while they keep dialing, and either no majority of the gateways has confirmed the history, or a leader of this history created
- * their revision, or a provisional restore has dropped it.
+ * <p>A registered gateway proves a rollback, unless its epoch is late enough to be that of a restored copy of the cluster.
+ * Any other node may come from such a copy too. These stop the leader only while they keep dialing, and either no majority
+ * of the gateways has confirmed the history, or a leader of this history created their revision, or a provisional restore has
+ * dropped it, or they have the directory of a registered gateway.
  *
  * <p>No gateway gets a session until the history is verified, because those with a lost change may be absent. A majority of
  * the controllers that has kept running verifies it. So does a majority of the gateways that have kept their state, which
@@ -233,12 +233,10 @@ final class RollbackDetector {
         // A restore skips an epoch. If that epoch is this cluster's own, half of the gateways will show it.
         boolean possibleCopy = version.getRevision() >> ReplicatedState.EPOCH_SHIFT
                 > (policy.getRevision() >> ReplicatedState.EPOCH_SHIFT) + 1;
-        boolean proven = dropped || PolicyLineage.hasSegmentOf(policy, version);
-        if (registration.isPresent()
-                && !dropped
-                && (!possibleCopy
-                        || registration.get().getStorageId()
-                                == hello.getGateway().getStorageId())) {
+        boolean hasRegisteredDirectory = registration.isPresent()
+                && registration.get().getStorageId() == hello.getGateway().getStorageId();
+        boolean proven = dropped || hasRegisteredDirectory || PolicyLineage.hasSegmentOf(policy, version);
+        if (registration.isPresent() && !dropped && !possibleCopy) {
             cause = description;
             verdict.complete(null);
         } else if (suspectedCause.isEmpty() || !suspicionProven || proven) {

@@ -227,6 +227,8 @@ class RollbackDetectorTest {
         sendRegisteredHello(detector, "c", 2L << 40);
 
         assertThat(detector.getCause()).as("cause after a real recovery").isNotEmpty();
+        clock.advanceBy(8 * SECOND);
+        assertThat(detector.getCause()).as("cause once that gateway is gone").isEmpty();
     }
 
     @Test
