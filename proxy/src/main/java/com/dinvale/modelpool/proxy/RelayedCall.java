@@ -331,6 +331,11 @@ final class RelayedCall implements ReplyListener {
             caller.execute(() -> onResponse(response));
         } else if (ended) {
             response.body().release();
+        } else if (uploading
+                && response.getLastHeaders().contains(Outcome.OUTCOME_HEADER, Outcome.FALLBACK.getHeaderValue())) {
+            // A gateway has had only the head, so the call has not run.
+            response.body().release();
+            refuseCall(Reason.NO_CAPACITY, "the body did not arrive before the call ended");
         } else {
             ended = true;
             endUpload();

@@ -64,6 +64,9 @@ final class FakeGateway implements AutoCloseable {
     /** Whether a gRPC call is refused at its first data. */
     volatile boolean refusingEarly;
 
+    /** Whether such a call gets the fallback {@code DEADLINE} instead of an overload. */
+    volatile boolean expiringEarly;
+
     /** Whether refusals say that the gateway is degraded. */
     volatile boolean degraded;
 
@@ -154,9 +157,9 @@ final class FakeGateway implements AutoCloseable {
                     body.writeBytes(data.content());
                     Http2Headers trailers = new DefaultHttp2Headers()
                             .status("200")
-                            .set("grpc-status", "8")
-                            .set("modelpool-outcome", "overload")
-                            .set("modelpool-reason", "QUOTA_EXCEEDED");
+                            .set("grpc-status", expiringEarly ? "4" : "8")
+                            .set("modelpool-outcome", expiringEarly ? "fallback" : "overload")
+                            .set("modelpool-reason", expiringEarly ? "DEADLINE" : "QUOTA_EXCEEDED");
                     context.writeAndFlush(new DefaultHttp2HeadersFrame(trailers, true));
                 }
                 return;

@@ -253,6 +253,19 @@ class ProxyStreamTest {
     }
 
     @Test
+    void largeCallThatExpiresWithAnIncompleteBodyGetsAnOverload() throws Exception {
+        gateway.refusingEarly = true;
+        sendRest(openStream("ModelInfer", ""), createLargeMessage());
+        assertThat(readTrailers(lastStreamId).get(Outcome.REASON_HEADER)).hasToString("QUOTA_EXCEEDED");
+        // The proxy changes the first window at the end of its next read.
+        readTrailers(openStream("ModelInfer", LONG_VALUE + "x".repeat(1000)));
+        gateway.expiringEarly = true;
+        int streamId = openStream("ModelInfer", "");
+        writeFrame(Http2FrameTypes.DATA, 0, streamId, createLargeMessage().readSlice(8 << 10));
+        assertThat(readTrailers(streamId).get(Outcome.REASON_HEADER)).hasToString("NO_CAPACITY");
+    }
+
+    @Test
     void largeCallThatIsAdmittedAtItsHeadArrivesUnchanged() throws Exception {
         ByteBuf message = createLargeMessage();
         sendRest(sendHeadAfterRefusal(message, /* refusedAgain= */ false), message);
