@@ -117,7 +117,7 @@ public final class CpuIsolation {
 
     /** Makes the calling thread the event loop. */
     public void registerLoopThread() {
-        setRank(0, CpuRank.CRITICAL);
+        setRank(0, CpuRank.EVENT_LOOP);
     }
 
     /**
@@ -130,7 +130,7 @@ public final class CpuIsolation {
             if (name.contains(COMPILER_THREAD_NAME)) {
                 addLoaderThread(threadId, CpuRank.COMPILER);
             } else {
-                setRank(threadId, name.equals("VM Thread") ? CpuRank.CRITICAL : CpuRank.NORMAL);
+                setRank(threadId, name.equals("VM Thread") ? CpuRank.EVENT_LOOP : CpuRank.NORMAL);
             }
         });
     }
