@@ -30,3 +30,14 @@ the routing loop. A call that was cancelled before its refusal did not count tow
 The proxy's remaining misses were not traced. New connections share its accepting thread with the flood, and its code for a refusal is not compiled yet.
 
 **Tests.** `ContainmentTest.cancelledRequestsCountAsStreamsUntilTheRoutingLoopHasReleasedThem` and `ProxyStreamTest.cancelledRequestsCountAsStreamsUntilEveryShardHasReleasedThem`.
+
+**Independent check.** A model-run test repeated three floods for 20 s on eight CPUs, once each. No process exited after the fixes. The cells are the receipts that missed, at fbe65a62 and after the fixes.
+
+| Flood | At a gateway | Through a proxy |
+|---|---|---|
+| 900 connections cancel streams | 79%; 0.23% | 95%; 9.7% |
+| 900 connections cancel unary calls | 18%; 0.16% | 97%; 27% |
+| 30 connections keep 1,000 calls open each, and send two critical calls a second | 58%; 0.05% | 95%; 85% |
+
+It also found that a call whose head the proxy had relayed, and whose body then stalled, got `DEADLINE` instead of `NO_CAPACITY` in 48 of 96 cases. That is fixed
+(`ProxyStreamTest.largeCallThatExpiresWithAnIncompleteBodyGetsAnOverload`).

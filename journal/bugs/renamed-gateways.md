@@ -17,6 +17,10 @@ Only verifying the history was rejected: the pool would serve, but changes and t
 **Why not after a reboot.** The first design took over any directory. A cloned virtual machine with a new id, which is safe today, would then have confirmed revocations
 for its running original. So the directory records the kernel and the device that last used it, and only there does its lock prove an exit.
 
+**Two regressions of that fix,** which a model-run test found on real processes. A listed gateway that started in another listed gateway's directory counted for both ids, so one
+of three verified an old controller disk, and a revoked key was accepted. Its state now counts only for the directory's owner. And if a new gateway took the directory of the only one just
+before that returned, the leader found no record for the entry, and every change got 503. It now also looks for the renamed process.
+
 **What remains.** After a reboot, or if the new process exits before it is registered, the old ids need a forced removal as before. So do gateways that are simply gone.
 Not waiting for those would serve a revoked key whenever most controllers have old disks, which for a single controller is one disk.
 
