@@ -62,3 +62,31 @@ The gateways' limits may be one, because they follow the delay of the workers' l
 - On 62 GiB, the pool's memory. No priority helps a thread that waits for a page.
 - The fault itself. By estimate, 22 of that second's 3,000 receipts are computing on the workers that fail, and its p99 allows 30 slow ones. Every further attempt that reaches a failed worker must therefore be repeated within 29 ms.
 - The loops' cost for each request, which is what saturates the CPUs.
+
+## The event loop above the compilers
+
+In the surge of `ledger-scale` at scale 0.25, a worker's loop ran for 14% of the time and waited for a CPU for 38%, although it has nice -10. The workers' compilers have the same value, and a slice of 4 ms.
+One run at scale 0.125 on 16 CPUs, without faults, switched the running threads between five variants every 4 s. The cells are the cores' worth of time that the 23 loops waited, while they used 3 to 3.8 cores.
+
+| Variant | Seconds 8 to 28 | 28 to 48 | 48 to 68 | 68 to 88 | 88 to 108 |
+|---|---|---|---|---|---|
+| Unchanged | 6.4 | 2.7 | 1.8 | 1.8 | 1.3 |
+| Compilers at nice 5 | 4.5 | 1.8 | 1.6 | 1.2 | 1.3 |
+| Loops at nice -19 | 2.8 | 1.3 | 1.3 | 0.9 | 1.1 |
+| Loops with a slice of 0.1 ms | 3.2 | 2.3 | 1.9 | 1.4 | 1.9 |
+| Loops with `SCHED_FIFO` | 0.1 | 0.1 | 0.1 | 0.1 | 0.1 |
+
+The compilers fell from 1.4 cores to 0.1 over that run, and from second 28 on every variant served over 99.5% of the fast requests. So much of the shortage is the workers' compilation, which a surge starts again.
+
+Loops at nice -19 were then built (163570cf), and ran in whole scenarios. Each run had 16 CPUs of a 32-core VM, and another run or other work had the other 16.
+
+| | Unchanged | Loops at nice -19 |
+|---|---|---|
+| `ledger-scale` at scale 0.125, seed 1 (and 2): receipts in time | 99.85% | 99.995% (99.991%) |
+| Fast models in time | 97.2% | 99.3% (99.2%) |
+| Promises violated | P2, P6, P8 | P3, P6, P8 (P3, P8) |
+| `month-end --tls` at scale 0.45, seeds 1 to 4: the receipts' worst second, ms | 55, 67, 65, 60 | **154, over 1% missed, 151, 103** |
+| Stolen cores in those | 0.1, 0.1, 0.7, 0.3 | 0.2, 0.9, 0.7, 0.3 |
+
+It was reverted, because it harms the main job. My guess is that the loops then starve a compiler that holds a lock which they need ([start-permits.md](start-permits.md)); that was not traced.
+Raising the critical threads of gateways and proxies to -19 as well showed no further gain in one run (99.74% and 99.5%). Not tried: the higher rank only for a worker whose loop is busy, or the receipts' slot threads at the loops' rank.

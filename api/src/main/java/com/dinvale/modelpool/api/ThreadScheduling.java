@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 
 /** The priority and time slice of a thread in Linux's scheduler. */
 public final class ThreadScheduling {
-    /** Of every thread on the path of a critical request, in any role. A worker's event loop may rank higher still. */
+    /** Of every thread on the path of a critical request, in any role. */
     public static final int CRITICAL_NICE = -10;
 
     public static final long CRITICAL_SLICE_NANOS = 500_000;

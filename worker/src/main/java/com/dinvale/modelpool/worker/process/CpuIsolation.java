@@ -26,8 +26,7 @@ import org.slf4j.LoggerFactory;
  *       exclusive slots if it has any. Other loads, and every process's compiler and collector, run on the shared slots.
  *   <li>Priority, always: the processes of non-critical models and the worker's loader threads rank equally, below the
  *       critical models and the worker's event loop. A load therefore takes its time from the shared slots, and a busy
- *       slot cannot starve it. On CPUs that other workers may share, loads rank lower still, and the
- *       event loop above all. See {@link CpuRank}.
+ *       slot cannot starve it. On CPUs that other workers may share, loads rank lower still. See {@link CpuRank}.
  *   <li>Session weight, if the worker has one CPU per slot, leads its session and may raise priorities: while it has
  *       an exclusive slot, its session ranks above other sessions and kernel threads.
  * </ul>
@@ -118,7 +117,7 @@ public final class CpuIsolation {
 
     /** Makes the calling thread the event loop. */
     public void registerLoopThread() {
-        setRank(0, CpuRank.EVENT_LOOP);
+        setRank(0, CpuRank.CRITICAL);
     }
 
     /**
@@ -131,7 +130,7 @@ public final class CpuIsolation {
             if (name.contains(COMPILER_THREAD_NAME)) {
                 addLoaderThread(threadId, CpuRank.COMPILER);
             } else {
-                setRank(threadId, name.equals("VM Thread") ? CpuRank.EVENT_LOOP : CpuRank.NORMAL);
+                setRank(threadId, name.equals("VM Thread") ? CpuRank.CRITICAL : CpuRank.NORMAL);
             }
         });
     }

@@ -8,9 +8,7 @@ import com.dinvale.modelpool.api.proto.Priority;
  * needs no privilege. The kernel's default slice is at most 3 ms.
  */
 enum CpuRank {
-    /** The worker's event loop, through which every request passes twice (journal/worker-ranks.md). */
-    EVENT_LOOP(ThreadScheduling.CRITICAL_NICE, -19, ThreadScheduling.CRITICAL_SLICE_NANOS),
-    /** The ready critical models. */
+    /** The worker's event loop and the ready critical models. */
     CRITICAL(ThreadScheduling.CRITICAL_NICE, ThreadScheduling.CRITICAL_NICE, ThreadScheduling.CRITICAL_SLICE_NANOS),
     /** The loads of critical models, and the JVM's own threads. */
     NORMAL(0, 0, 0),

@@ -7,11 +7,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.dinvale.modelpool.api.Libc;
 import com.dinvale.modelpool.api.ThreadScheduling;
 import com.dinvale.modelpool.api.proto.Priority;
-import com.dinvale.modelpool.runtime.Linux;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -19,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CpuIsolationTest {
-    private static final int NICE_FIELD_INDEX = 18;
     private static final int POLICY_FIELD_INDEX = 40;
     private static final int CAPABILITY_VERSION = 0x20080522;
 
@@ -43,31 +40,10 @@ class CpuIsolationTest {
         }
     }
 
-    @Test
-    void eventLoopOutranksCompilersAndCriticalModelsOnSharedCpus() throws Exception {
-        assumeTrue(Linux.canRaisePriority(), "needs CAP_SYS_NICE");
-        CpuIsolation isolation = new CpuIsolation(CpuIsolation.Mode.NICE, 1, 0);
-        try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
-            thread.execute(isolation::registerLoopThread);
-            int loopNice = Integer.parseInt(readStatField(thread, NICE_FIELD_INDEX));
-
-            for (CpuRank rank : List.of(CpuRank.COMPILER, CpuRank.CRITICAL)) {
-                thread.execute(() -> isolation.setRank(0, rank));
-                assertThat(Integer.parseInt(readStatField(thread, NICE_FIELD_INDEX)))
-                        .as(rank.name())
-                        .isGreaterThan(loopNice);
-            }
-        }
-    }
-
     private static String readPolicy(ExecutorService thread) throws Exception {
-        return readStatField(thread, POLICY_FIELD_INDEX);
-    }
-
-    private static String readStatField(ExecutorService thread, int fieldIndex) throws Exception {
         return thread.submit(() -> Files.readString(Path.of("/proc/thread-self/stat")))
                 .get()
-                .split(" ", -1)[fieldIndex];
+                .split(" ", -1)[POLICY_FIELD_INDEX];
     }
 
     /** The outcome also depends on {@code RLIMIT_NICE}. */
