@@ -248,3 +248,7 @@ The limit of a request is its compute time and two round trips of 2 ms. That of 
 - Invoices got 4,733 results a second with 40 workers down, which is 89% of the bound (goal 95%). A request took 108 ms instead of 100 on cores that also run the worker and the tunnel, which alone lowers the bound to 4,907.
 
 At this size the main job therefore waits for its models, not for the pool. The hard cases are those in which the relays or the hosts lack CPU time, which one machine can show.
+
+## `ledger-scale` at full size after the fixes for shortages
+
+The question: with a machine for each gateway, do the cheaper gateways and the changed limits bring the receipts' slowest 1% from 178 ms to 112 ms, and does a new leader plan sooner? One machine cannot show either.
