@@ -19,4 +19,4 @@ Each bug has a file `bugs/NAME.md`: who found it, how it showed, its cause, the 
 | Placement | [prior art](prior-art.md), [packing](placement-packing.md), [demand](placement-demand.md), [long tail](placement-long-tail.md), [recovery](placement-recovery.md), [rollouts](placement-rollouts.md), [rollout records](rollout-records.md), [repacking](placement-repacking.md), [prefetching](prefetch.md), [load budget](load-budget.md), [structure](placement-structure.md), [reconciler](placement-reconciler.md), [committed rollouts](committed-rollouts.md), [cold starts](cold-starts.md), [whole versions](whole-versions.md) |
 | Control plane | [lease](approval-lease.md), [controller recovery](controller-recovery.md), [admin safety](admin-safety.md), [admin latency](admin-latency.md), [policy distribution](policy-distribution.md), [worker directory](worker-directory.md), [leader failover](leader-failover.md), [witnesses](witness-recovery.md), [handover](leader-handover.md), [gateway replacement](gateway-replacement.md), [policy deltas](policy-deltas.md), [the leader's threads](leader-threads.md), [demand backoff](demand-backoff.md), [console](console.md), [Helm chart](helm-chart.md), [stored objects](stored-objects.md), [unknown fields](unknown-fields.md) |
 | Checks | [simulator](simulator.md), [independent check](independent-check.md), [controller faults](controller-random-faults.md), [power loss](power-loss.md), [soak](soak.md), [zone outages](zone-outages.md), [zone event](zone-event.md), [unexplained failures](unexplained-failures.md), [weakened tests](weakened-tests.md), [test schedule](test-schedule.md), [catalog churn](catalog-churn-check.md), [tests on a busy machine](tests-on-a-busy-machine.md), [varying outcomes](varying-test-outcomes.md), [virtual clusters](virtual-clusters.md), [newcomers' trials](newcomer-trials.md), [checks of 0.5.0](release-0.5-checks.md) |
-| Measurements | [harness](benchmark-harness.md), [withholding CPU time](withholding-cpu-time.md), [baseline](baseline.md), [HAProxy](haproxy-comparison.md), [real machines](real-machines.md), [release 0.2.1](release-0.2.1.md), [release 0.3.0](release-0.3.0.md), [dense runs of 0.3](dense-release-0.3.md), [dense runs of 80825f6](dense-release-0.3-final.md), [cost of the fixes](cost-of-fixes.md), [figures before 0.5.0](performance-before-0.5.md), [time at full size](time-at-full-size.md), [release 0.5.0](release-0.5.md) |
+| Measurements | [harness](benchmark-harness.md), [withholding CPU time](withholding-cpu-time.md), [baseline](baseline.md), [HAProxy](haproxy-comparison.md), [real machines](real-machines.md), [release 0.2.1](release-0.2.1.md), [release 0.3.0](release-0.3.0.md), [dense runs of 0.3](dense-release-0.3.md), [dense runs of 80825f6](dense-release-0.3-final.md), [cost of the fixes](cost-of-fixes.md), [figures before 0.5.0](performance-before-0.5.md), [time at full size](time-at-full-size.md), [release 0.5.0](release-0.5.md), [goals for shortages](shortage-goals.md) |

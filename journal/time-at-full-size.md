@@ -252,3 +252,31 @@ At this size the main job therefore waits for its models, not for the pool. The 
 ## `ledger-scale` at full size after the fixes for shortages
 
 The question: with a machine for each gateway, do the cheaper gateways and the changed limits bring the receipts' slowest 1% from 178 ms to 112 ms, and does a new leader plan sooner? One machine cannot show either.
+
+It ran once with the code of c7152fc0, with the layout and the seed of f76bccbf's run, on new hosts. The hypervisors withheld 74 cores, against 97 then, so the two runs do not separate the code from the hosts.
+It met 3 goals of 17, and violated P2, P3, P6 and P8 again.
+
+| Requests | In time (f76bccbf) | Typical (limit), ms | Client and proxy + gateway and links + queue + model | Slowest 1% (limit), ms | The same parts |
+|---|---|---|---|---|---|
+| Receipts | 98.35% (95.75%) | 46 (36) | 6 + 10 + 0 + 31 | 172 (56) | 76 + 62 + 2 + 33 |
+| Invoices | 85.5% (82.4%) | 240 (107) | 12 + 32 + 94 + 102 | 1,843 (148) | 50 + 441 + 1,249 + 103 |
+| Fast models | 93.3% (79.8%) | 11 (5) | 6 + 5 + 0 + 1 | 62 (5) | 49 + 11 + 0 + 1 |
+| Shared models | 99.6% (98.8%) | 18 (9) | 6 + 6 + 1 + 6 | 358 (9) | 199 + 98 + 54 + 7 |
+| Customers' models | 99.96% (99.92%) | 18 (9) | 6 + 6 + 0 + 6 | 1,140 (100) | 218 + 140 + 772 + 9 |
+
+| Phase | Loads | Limit, s | Half; 90%; last, s | Waiting for the order + for the artifact + in the load, s | Why the last were last |
+|---|---|---|---|---|---|
+| Surge, invoices | 107 | 3 | 3.3; 5.0; 40.2 | 0.7 + 0.0 + 3.0 | A fault: their workers were paused during the load |
+| A tenth of the workers fail, receipts | 21 | 3 | 5.3; 6.3; 16.7 | 1.9 + 0.0 + 3.1 | Waiting for their order, for 8 s; not traced |
+| The same, shared models | 173 | 3 | 7.9; 18.0; 37.1 | 5.2 + 1.0 + 3.0 | Waiting for their order. These include loads for new demand |
+| The leader's zone is cut off, receipts | 43 | 3 | 41.4; 43.0; 43.4 | 29.7 + 0.8 + 3.0 | Waiting: most were ordered once the zone had returned, after 35 s. Another 19 had been ordered during its stalls |
+
+| Machines, seconds 25 to 55, percent | Computing | Sending | On disk | Withheld by the hypervisor (the worst host) | Waiting for requests |
+|---|---|---|---|---|---|
+| Generators and proxies | 16 | 22 | 0 | 10 (40) | 52 |
+| Gateways | 15 | 28 | 0 | 10 (51) | 47 |
+| Workers | 10 | 17 | 0 | 9 (47) | 64 |
+| Controllers | 9 | 5 | 0 | 10 (30) | 76 |
+
+The mean cores were 33 for gateways, 31 for workers, 27 for proxies, 22 for model processes, 17 for generators and 2.2 for controllers. Every role used a seventh to a quarter less than before, or half for the controllers. That includes
+the unchanged generator, so much of it is the hosts. The new leader began to plan 3.7 s after its election. Without the zone, invoices got 3,931 results a second (goal 4,400).
