@@ -7,7 +7,15 @@ The runs are from machines with 32 AMD EPYC cores, and the lists are in the orde
 
 The goal: in `month-end --tls`, no class is worse than in 0.4.0, and P2 and P6 hold. `benchmarks/overload/withhold_cpu.py` took 25 to 26% of every CPU, and the hypervisor at most 0.1 cores.
 
-WITHHELD
+| Three alternating pairs, twice | 0.4.0 | d2714291, before the [changed limits](shedding-beside-idle-cpus.md) | 0.4.0 | c7152fc0, with them |
+|---|---|---|---|---|
+| Receipts in time, % | 97.5, 99.47, 99.48 | 99.87, 99.88, 99.95 | 98.7, 99.62, 99.52 | 99.92, 99.92, 99.84 |
+| Invoices, % | 56, 63, 63 | 56, 54, 56 | 66, 66, 65 | 69, 68, 67 |
+| Small models, % | 99.58, 99.96, 99.73 | 95.1, 95.9, 97.9 | 99.997, 99.96, 99.72 | **99.22, 99.67, 98.97** |
+| Runs that violated a promise | One: P2, P3, P6 | None | One: P2 | None |
+
+P2 and P6 hold, and receipts and invoices do better than in 0.4.0. The small models are still 0.3 to 0.8 points worse. The likely cause is that [standby replicas and prefetches go on](shedding-beside-idle-cpus.md#what-remains)
+while their requests are refused. 0.5.0 itself did not run under this fault.
 
 ## `ledger-scale` at scale 0.25
 
@@ -24,11 +32,20 @@ The goals: 99.9% of the receipts, no violated promise, and 0.55 ms of CPU time f
 
 Every run violated P2, P3, P6 and P8. The results follow the stolen time, so these pairs show no gain by themselves. eb5c359c still [shed requests for loads](bugs/loads-starve-in-shortage.md), which was then undone.
 
-PAIRS
+| Two alternating pairs, seeds 71 and 72, on another machine | 0.5.0 | c7152fc0 |
+|---|---|---|
+| Stolen cores | 0.6, 0.1 | 0.3, 0.2 |
+| Receipts in time, % | 98.92, 99.83 | 99.61, 99.87 |
+| Fast models, % | 90.2, 97.5 | 95.9, 96.6 |
+| Shared models, % | 88.2, 93.2 | 94.4, 91.7 |
+| Invoices, % | 50.0, 67.9 | 67.9, 66.2 |
+| Cores of all processes; of the gateways | 26.5, 26.2; 5.5, 5.7 | 24.9, 25.2; 4.8, 4.9 |
 
-- **The cost stays at about 1.05 ms.** The machine is nearly saturated, so CPU time that one change saves goes into requests that were refused before.
-- **Workers and model processes** use 15 of the 26 cores. They are [within a few system calls of their floor](request-cost.md#trying-to-halve-the-cost-in-ledger-scale), and each wake-up finds cold caches. Three changes gained 4 to 8%.
-- **A gateway** [costs 37% less](poll-coalescing.md) at the same rate when it has CPUs to spare, for 3 ms more latency. In the whole scenario its 5.3 cores did not fall. Admission and selection still use one thread.
+P2, P6 and P8 were violated in all four, and P3 in all but the last. The final code uses 5% less CPU time. Its success ratios are mostly within the spread of 0.5.0's.
+
+- **The cost only fell from 1.06 to 1.0 ms.** The machine is nearly saturated, so CPU time that one change saves goes into requests that were refused before.
+- **Workers and model processes** use 14.5 of the 25 cores. They are [within a few system calls of their floor](request-cost.md#trying-to-halve-the-cost-in-ledger-scale), and each wake-up finds cold caches. Three changes gained 4 to 8%.
+- **A gateway** [costs 37% less](poll-coalescing.md) at the same rate when it has CPUs to spare, for 3 ms more latency. In the whole scenario the gateways use 13% less. Admission and selection still use one thread.
 - **A small refusal** still costs about as much as a result, and the proxy [refuses nothing by itself](gateway-pressure.md).
 - **Compilers** took 4 cores in the surge, and the workers' loops waited for a CPU 2.7 times as long as they ran. [A higher rank for those loops](worker-ranks.md#the-event-loop-above-the-compilers) kept P2 at scale 0.125, and is the best lead.
 

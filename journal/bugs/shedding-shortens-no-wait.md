@@ -6,6 +6,6 @@
 
 **Cause:** Each stall of the host took the gateways' limits to their floor, and the next one came before they had recovered.
 
-**Fix:** Limits rise while CPUs are idle, and a pressure that recurs lowers them only as it lasts. [The design's entry](../shedding-beside-idle-cpus.md) has the measurements, and what is still open at full size.
+**Fix:** Limits rise while CPUs are idle, and a pressure that recurs lowers them only as it lasts. [The design's entry](../shedding-beside-idle-cpus.md) has the measurements, and [the alternating runs](../shortage-goals.md) show what is still open at full size.
 
 **Test:** `OverloadTest.waitsThatSheddingCannotShortenShedLittle`.
